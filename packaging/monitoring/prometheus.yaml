@@ -8,5 +8,13 @@ scrape_configs:
     static_configs:
       # Storage nodes.
       - targets: ["storage1.example.com:7101", "storage2.example.com:7101", "storage3.example.com:7101"]
-      # Front-ends, which alone have the metrics of deliveries and of the mail certificate.
+  # Front-ends alone have the metrics of deliveries and of the mail certificate.
+  - job_name: mailrewind-frontends
+    scheme: https
+    authorization: {credentials_file: monitoring.token}
+    # Their admin port presents the mail certificate. Add ca_file if its authority is not a public one.
+    tls_config: {server_name: mail.example.com}
+    static_configs:
       - targets: ["frontend1.example.com:7102", "frontend2.example.com:7102"]
+        # The alerts and the dashboard select this label.
+        labels: {job: mailrewind}

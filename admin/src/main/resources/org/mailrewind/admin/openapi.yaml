@@ -575,6 +575,7 @@ components:
         healthy: {type: boolean, description: "Every shard has a leader, all replicas are caught up, and not every front-end is down"}
         serving: {type: boolean, description: Every shard and the coordinator have a leader}
         cluster_id: {type: string}
+        installation_id: {type: [string, "null"], description: Differs between clusters created from the same files. Null below feature level 3.}
         time: {type: string, format: date-time, description: The time that a majority of the storage nodes supports}
         feature_level: {type: integer, description: Rises by itself once every node runs a release that supports the next}
         supported_feature_level: {type: integer, description: The highest level of the node that answered}

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,11 @@ final class InputQueue {
     /** Reading from the socket pauses above this size. */
     private static final int MAX_QUEUED_BYTES = 64 * 1024;
 
+    /** A client can send one byte per TLS record, and a chunk's objects are a hundred times as large. */
+    private static final int MIN_CHUNK_BYTES = 1024;
+
     private final Channel channel;
-    private final Queue<ByteBuffer> chunks = new ArrayDeque<>(2);
+    private final Deque<ByteBuffer> chunks = new ArrayDeque<>(2);
     private int queuedBytes;
     private @Nullable String endReason;
 
@@ -29,7 +32,15 @@ final class InputQueue {
         if (endReason != null || bytes.length == 0) {
             return;
         }
-        chunks.add(ByteBuffer.wrap(bytes));
+        ByteBuffer last = chunks.peekLast();
+        if (last != null && last.remaining() < MIN_CHUNK_BYTES) {
+            chunks.add(ByteBuffer.allocate(last.remaining() + bytes.length)
+                    .put(chunks.removeLast())
+                    .put(bytes)
+                    .flip());
+        } else {
+            chunks.add(ByteBuffer.wrap(bytes));
+        }
         queuedBytes += bytes.length;
         updateAutoRead();
         notifyAll();

@@ -11,8 +11,20 @@ public sealed interface Address {
      * @param route the obsolete source route, such as {@code @a.example,@b.example}
      * @param localPart unquoted; empty if missing
      * @param domain empty if missing
+     * @param hasQuotedDots whether the local part had quotes and {@linkplain #hasMisplacedDot needs them for a dot}
      */
-    record Mailbox(@Nullable String name, @Nullable String route, String localPart, String domain) implements Address {}
+    record Mailbox(
+            @Nullable String name, @Nullable String route, String localPart, String domain, boolean hasQuotedDots)
+            implements Address {
+        public Mailbox(@Nullable String name, @Nullable String route, String localPart, String domain) {
+            this(name, route, localPart, domain, false);
+        }
+    }
+
+    /** Such a local part is no dot-atom. Some providers issue and write it without quotes nevertheless. */
+    static boolean hasMisplacedDot(String localPart) {
+        return localPart.startsWith(".") || localPart.endsWith(".") || localPart.contains("..");
+    }
 
     /** Precedes the members of a group, which may have none. */
     record GroupStart(String name) implements Address {}

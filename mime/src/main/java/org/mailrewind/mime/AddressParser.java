@@ -20,6 +20,7 @@ final class AddressParser {
 
     private int tokenLength;
     private @Nullable String comment;
+    private boolean hasQuotedDots;
     private boolean isInGroup;
     private boolean isAtGroupEnd;
 
@@ -122,21 +123,21 @@ final class AddressParser {
             return phrase.isEmpty() ? null : new Address.Mailbox(null, null, phrase, "");
         }
         index = start;
-        String localPart = readWords(true);
+        String localPart = readLocalPart();
         String domain = readDomain();
         if (peek() == '<') {
             // An unquoted address as the display name: "a@example.com <a@example.com>".
             return parseAngleAddress(localPart + "@" + domain);
         }
-        return new Address.Mailbox(comment, null, localPart, domain);
+        return new Address.Mailbox(comment, null, localPart, domain, hasQuotedDots);
     }
 
     private Address.Mailbox parseAngleAddress(String phrase) {
         index++;
-        String localPart = readWords(true);
+        String localPart = readLocalPart();
         String route = localPart.isEmpty() ? readRoute() : null;
         if (route != null) {
-            localPart = readWords(true);
+            localPart = readLocalPart();
         }
         String domain = readDomain();
         while (index < end && peek() != '>' && peek() != ',') {
@@ -148,7 +149,14 @@ final class AddressParser {
         while (Bytes.isWhitespace(peek()) || peek() == '(') {
             skipWhitespaceOrComment();
         }
-        return new Address.Mailbox(phrase.isEmpty() ? comment : phrase, route, localPart, domain);
+        return new Address.Mailbox(phrase.isEmpty() ? comment : phrase, route, localPart, domain, hasQuotedDots);
+    }
+
+    private String readLocalPart() {
+        int start = index;
+        String localPart = readWords(true);
+        hasQuotedDots = Address.hasMisplacedDot(localPart) && Bytes.find(bytes, start, index, '"') < index;
+        return localPart;
     }
 
     private @Nullable String readRoute() {

@@ -25,7 +25,14 @@ record Credentials(
     static Credentials load(NodeConfiguration configuration) throws IOException {
         List<AdminToken> tokens = new ArrayList<>();
         for (AdminSettings.Token token : configuration.admin().tokens()) {
-            tokens.add(new AdminToken(token.name(), SecretFiles.readToken(token.tokenFile()), token.getRole()));
+            String secret = SecretFiles.readToken(token.tokenFile());
+            for (AdminToken other : tokens) {
+                if (other.secret().equals(secret) && other.role() != token.getRole()) {
+                    throw new IOException("admin.tokens: " + other.name() + " and " + token.name()
+                            + " have the same secret and different rights; give each its own token_file");
+                }
+            }
+            tokens.add(new AdminToken(token.name(), secret, token.getRole()));
         }
         CertificateFiles listener = configuration.tls();
         MutualTlsFiles mutual = configuration.cluster().tls();

@@ -13,7 +13,7 @@ import org.mailrewind.mime.Bytes;
 /** Extracts the UTF-8 values that a test compares with its keys. Equal sources are extracted once per email. */
 interface ValueSource {
     /** What a local part can hold only between quotes. */
-    Pattern QUOTED_CHARACTER = Pattern.compile("[ \\t\"\\\\()<>@,;:]");
+    Pattern QUOTED_CHARACTER = Pattern.compile("[ \\t\"\\\\()<>@,;:\\[\\]]");
 
     ByteRange[] extractValues(Evaluation evaluation);
 
@@ -63,26 +63,33 @@ interface ValueSource {
             }
             int separatorIndex = address.lastIndexOf('@');
             if (separatorIndex < 0) {
-                return toArray(extractPart(evaluation, part, address, ""));
+                return toArray(extractPart(evaluation, part, address, "", false));
             }
             String localPart = address.substring(0, separatorIndex);
-            if (evaluation.hasVersion3() && localPart.startsWith("\"")) {
+            boolean isQuoted = localPart.startsWith("\"");
+            if (evaluation.hasVersion3() && isQuoted) {
                 // RFC 5321 4.1.2: all quoted forms of a local part are equivalent.
                 localPart = localPart.replaceAll("\\\\(.)|\"", "$1");
             }
-            return toArray(extractPart(evaluation, part, localPart, address.substring(separatorIndex + 1)));
+            return toArray(extractPart(
+                    evaluation,
+                    part,
+                    localPart,
+                    address.substring(separatorIndex + 1),
+                    isQuoted && Address.hasMisplacedDot(localPart)));
         }
     }
 
     static Stream<ByteRange> extractParts(Evaluation evaluation, AddressPart part, Stream<Address.Mailbox> mailboxes) {
         return mailboxes
-                .map(mailbox -> extractPart(evaluation, part, mailbox.localPart(), mailbox.domain()))
+                .map(mailbox ->
+                        extractPart(evaluation, part, mailbox.localPart(), mailbox.domain(), mailbox.hasQuotedDots()))
                 .filter(Objects::nonNull);
     }
 
     /** A whole address has the quotes that its local part needs. */
     private static @Nullable ByteRange extractPart(
-            Evaluation evaluation, AddressPart part, String localPart, String domain) {
+            Evaluation evaluation, AddressPart part, String localPart, String domain, boolean hasQuotedDots) {
         if (part != AddressPart.ALL && (localPart.isEmpty() || domain.isEmpty())) {
             return null;
         }
@@ -92,7 +99,7 @@ interface ValueSource {
         }
         if (part == AddressPart.ALL
                 && evaluation.hasVersion3()
-                && QUOTED_CHARACTER.matcher(localPart).find()) {
+                && (hasQuotedDots || QUOTED_CHARACTER.matcher(localPart).find())) {
             return ByteRange.of("\"" + localPart.replaceAll("[\"\\\\]", "\\\\$0") + "\"@" + domain);
         }
         return part.extract(ByteRange.of(localPart + "@" + domain), localBytes.getLength());

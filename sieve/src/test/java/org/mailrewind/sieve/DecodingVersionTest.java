@@ -34,6 +34,9 @@ class DecodingVersionTest {
             header :is 'Subject' '①'      | Subject: =?cp932?B?h0A=?=~~
             header :is 'Subject' '똠'     | Subject: =?ks_c_5601-1987?B?jGM=?=~~
             address :is 'From' '\\'a b\\'@c' | From: 'a b'@c~~
+            address :is 'From' '\\'a..b\\'@c' | From: Ann <'a..b'@c>~~
+            address :is 'From' '\\'a[b\\'@c' | From: 'a[b'@c~~
+            allof (address :is 'From' '\\'.a\\'@c', address :is 'From' 'a..b@c') | From: '.a'@c, 'Ann' <a..b@c>~~
             """)
     void testHoldsOnlyFromRelease3(String test, String email) throws SieveSyntaxException {
         assertThat(holds(test, SENDER, email, DecodingVersion.RELEASE_0_3)).isTrue();

@@ -18,6 +18,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -388,7 +390,7 @@ class BackupIT {
 
         importBackup(address);
         new Importer(proxiedClient, address, createProgressBar())
-                .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX")));
+                .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
 
         assertThat(listMessages(address))
                 .filteredOn(message -> message.folder().equals("INBOX"))
@@ -510,7 +512,90 @@ class BackupIT {
     void importListsAMessageWhoseFlagItOmits() throws Exception {
         writeSourceFile("cur/1:2,z", createEmail("flagged"));
         assertThat(importBackup(address).path("failures").toString()).contains("it is stored, but");
-        assertThat(importBackup(address).path("failures")).isEmpty();
+        JsonNode repeat = importBackup(address);
+        assertThat(repeat.path("failures")).isEmpty();
+        assertThat(repeat.path("warnings").toString()).contains("it was stored earlier, but");
+    }
+
+    @Test
+    void importListsAnEmailAboveTheQuotaAndContinues() throws Exception {
+        CLUSTER.run("mailbox", "set-quota", address, "10KiB");
+        writeSourceFile("cur/1:2,", createEmail("large") + "text\r\n".repeat(5000));
+        writeSourceFile("cur/2:2,", createEmail("small"));
+
+        assertThat(importBackup(address).path("failures"))
+                .singleElement()
+                .asString()
+                .contains("cur/1:2,");
+        assertThat(listMessages(address)).hasSize(1);
+    }
+
+    @Test
+    void importFindsMailThatAClientMovedByAppend() throws Exception {
+        append("INBOX \"04-Jan-2021 10:00:00 +0000\"", createEmail("invoice"));
+        exportMailbox();
+        append("Archive \"04-Jan-2021 10:00:00 +0000\"", createEmail("invoice"));
+        runImap("SELECT INBOX", "STORE 1 +FLAGS (\\Deleted)", "CLOSE");
+
+        importBackup(address);
+
+        assertThat(listMessages(address)).extracting(Message::folder).containsExactly("Archive");
+    }
+
+    @Test
+    void importListsAnExportedFileThatIsMissing() throws Exception {
+        append("INBOX", createEmail("invoice"));
+        exportMailbox();
+        try (Stream<Path> files = Files.list(backup.resolve("cur"))) {
+            Files.delete(files.findFirst().orElseThrow());
+        }
+
+        assertThat(importBackup(address).path("failures"))
+                .singleElement()
+                .asString()
+                .contains("the file is missing");
+    }
+
+    @Test
+    void exportRefusesTheDirectoryOfAnotherInstallation() throws Exception {
+        exportMailbox();
+        Path source = backup.resolve("mailrewind-source");
+        Files.writeString(source, Files.readString(source).replace("installation ", "installation 0"));
+
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+    }
+
+    @Test
+    void deletedMailInABackupOfRelease02ReturnsFromItsLastFile() throws Exception {
+        runImap("CREATE Work");
+        append("Work", createEmail("plan"));
+        append("INBOX", createEmail("invoice"));
+        exportMailbox();
+        Path uidList = backup.resolve(".Work/dovecot-uidlist");
+        String firstList = Files.readString(uidList);
+        FileTime firstListTime = Files.getLastModifiedTime(uidList);
+        runImap("CREATE Taxes", "SELECT INBOX", "STORE 1 +FLAGS (\\Flagged)", "MOVE 1 Taxes", "RENAME Work Job");
+        List<String> expected = describeMessages(address);
+        exportMailbox();
+        runImap(
+                "SELECT Taxes",
+                "STORE 1 +FLAGS (\\Deleted)",
+                "CLOSE",
+                "SELECT Job",
+                "STORE 1 +FLAGS (\\Deleted)",
+                "CLOSE");
+        exportMailbox();
+        // That release wrote none of these files, and left the directory of the previous name unchanged.
+        for (String file :
+                List.of(".Taxes/mailrewind-deleted", ".Job/mailrewind-deleted", ".Work/mailrewind-removed")) {
+            Files.delete(backup.resolve(file));
+        }
+        Files.setLastModifiedTime(Files.writeString(uidList, firstList), firstListTime);
+
+        exportMailbox();
+        importBackup(address);
+
+        assertThat(describeMessages(address)).isEqualTo(expected);
     }
 
     @Test
@@ -518,7 +603,7 @@ class BackupIT {
         append("INBOX", "Content-Length: 11\r\n\r\nFrom here\r\n");
         writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\nContent-Length: 11\n\n>From here\n\n");
         new Importer(proxiedClient, address, createProgressBar())
-                .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX")));
+                .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
         assertThat(listMessages(address)).hasSize(1);
     }
 

@@ -43,6 +43,7 @@ final class ClusterJson {
                 .put("healthy", diagnosis.isHealthy())
                 .put("serving", leaderlessShards.isEmpty() && coordinator.isPresent())
                 .put("cluster_id", topology.getClusterId())
+                .put("installation_id", Json.toNullIfEmpty(topology.getInstallationId()))
                 .put("feature_level", Topologies.getFeatureLevel(topology).getNumber())
                 .put("supported_feature_level", FeatureLevel.LATEST.getNumber())
                 .put(

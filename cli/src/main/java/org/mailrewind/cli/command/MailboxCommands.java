@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -259,7 +260,13 @@ final class MailboxCommands extends BaseCommand {
                             description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.")
                     @Nullable
                     Path maildir,
-            @Option(names = "--mbox", paramLabel = "FILE", description = "An mbox file.") @Nullable Path mbox,
+            @Option(
+                            names = "--mbox",
+                            paramLabel = "FILE",
+                            description =
+                                    "An mbox file. Its dates without a zone are in the zone of $TZ or of this machine.")
+                    @Nullable
+                    Path mbox,
             @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.")
                     @Nullable
                     String folder)
@@ -268,7 +275,8 @@ final class MailboxCommands extends BaseCommand {
         if (maildir != null && mbox == null && folder == null) {
             folders = MaildirReader.readFolders(maildir);
         } else if (mbox != null && maildir == null) {
-            folders = List.of(MboxReader.readFolder(requireFile(mbox), Objects.requireNonNullElse(folder, "INBOX")));
+            folders = List.of(MboxReader.readFolder(
+                    requireFile(mbox), Objects.requireNonNullElse(folder, "INBOX"), ZoneId.systemDefault()));
         } else {
             throw createUsageError("give either --maildir DIRECTORY, or --mbox FILE with an optional --folder");
         }

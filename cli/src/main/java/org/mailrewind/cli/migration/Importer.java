@@ -31,7 +31,7 @@ import org.mailrewind.model.FolderNames;
  * or message that cannot be read or is refused is reported, and the rest continues.
  */
 public final class Importer {
-    private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large");
+    private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", "conflict");
 
     private enum Outcome {
         IMPORTED,
@@ -199,6 +199,7 @@ public final class Importer {
         String existingFolder = matches.existing().get(message);
         if (existingFolder != null) {
             existingCount++;
+            warnOfLosses(message);
             return existingFolder.equals(folder.name()) ? Outcome.EXISTING : Outcome.MOVED;
         }
         Outcome outcome = uploadMessage(folder, message, uid);
@@ -207,8 +208,14 @@ public final class Importer {
             outcome = uploadMessage(folder, copies.remove(), 0);
         }
         switch (outcome) {
-            case IMPORTED, RENUMBERED -> importedCount++;
-            case EXISTING, MOVED -> existingCount++;
+            case IMPORTED, RENUMBERED -> {
+                importedCount++;
+                message.losses().forEach(loss -> addFailure(message.location(), "it is stored, but " + loss));
+            }
+            case EXISTING, MOVED -> {
+                existingCount++;
+                warnOfLosses(message);
+            }
             case FAILED -> {}
         }
         return outcome;
@@ -243,12 +250,16 @@ public final class Importer {
             if (!storedUid.isNumber()) {
                 return Outcome.MOVED;
             }
-            message.losses().forEach(loss -> addFailure(message.location(), "it is stored, but " + loss));
             return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
         } catch (ApiException e) {
             recordFailure(message.location(), e);
             return Outcome.FAILED;
         }
+    }
+
+    /** The run that stored the message may have ended before it listed anything. */
+    private void warnOfLosses(SourceFolder.Message message) {
+        message.losses().forEach(loss -> warnings.add(message.location() + ": it was stored earlier, but " + loss));
     }
 
     private void recordFailure(String source, ApiException error) throws ApiException {

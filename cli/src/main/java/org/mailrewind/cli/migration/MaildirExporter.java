@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.FolderNames;
 
@@ -66,6 +67,7 @@ public final class MaildirExporter {
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
         totalCount = initialMailbox.path("message_count").asLong();
+        claimDirectory(root, initialMailbox.path("address").asText());
         renameEarlierDirectories(root);
         ConsistentListing.Result result = listing.visitFolders(initialMailbox, folder -> {
             Path directory = findDirectory(root, folder.path("name").asText());
@@ -108,6 +110,26 @@ public final class MaildirExporter {
                 .put("existing", Math.max(0, messageCount - exportedCount.sum()))
                 .<ObjectNode>set("warnings", warnings)
                 .set("failures", failures);
+    }
+
+    /** An export keeps a file whose name fits its message. Another mailbox or installation can give other mail that name. */
+    private void claimDirectory(Path root, String mailbox) throws IOException, InterruptedException {
+        JsonNode installationId = client.get(Resource.of("cluster")).path("installation_id");
+        if (!installationId.isTextual()) {
+            return;
+        }
+        String source = mailbox + " of the installation " + installationId.asText();
+        Path file = root.resolve(MaildirFormat.SOURCE_FILE);
+        String previousSource =
+                Files.isRegularFile(file) ? Files.readString(file).strip() : source;
+        if (!previousSource.equals(source)) {
+            throw new IOException(root + " holds an export of " + previousSource + ", not of " + source
+                    + "; export into a new directory");
+        }
+        createSubdirectories(root);
+        try (MaildirWriter writer = new MaildirWriter(root, 0)) {
+            writer.writeControlFile(MaildirFormat.SOURCE_FILE, source + "\n");
+        }
     }
 
     private void addFailure(String folderName, String error) {
@@ -282,7 +304,9 @@ public final class MaildirExporter {
         directories.addAll(listExportedDirectories(root));
         Map<Path, Set<String>> deletedLists = new HashMap<>();
         for (Path directory : directories) {
-            deletedLists.put(directory, listDeletedBaseNames(directory, currentEmailIds));
+            boolean isOutdated = !foldersByDirectory.containsKey(directory) && hasOutdatedUidList(root, directory);
+            deletedLists.put(
+                    directory, isOutdated ? new TreeSet<>() : listDeletedBaseNames(directory, currentEmailIds));
         }
         SupersededFiles.removeSuperseded(deletedLists, currentBaseNames);
         for (Path directory : directories) {
@@ -298,6 +322,17 @@ public final class MaildirExporter {
                 writer.writeControlFile(MaildirFormat.UID_LIST_FILE, formatUidList(directory, folder));
             }
         }
+    }
+
+    /** Release 0.2.0 kept the list of a removed folder, whose emails may have newer files. An export writes INBOX's first. */
+    private static boolean hasOutdatedUidList(Path root, Path directory) throws IOException {
+        Path list = directory.resolve(MaildirFormat.UID_LIST_FILE);
+        Path inboxList = root.resolve(MaildirFormat.UID_LIST_FILE);
+        return !Files.exists(directory.resolve(MaildirFormat.REMOVED_MARKER_FILE))
+                && !Files.exists(directory.resolve(MaildirFormat.DELETED_LIST_FILE))
+                && Files.exists(list)
+                && Files.exists(inboxList)
+                && Files.getLastModifiedTime(list).compareTo(Files.getLastModifiedTime(inboxList)) < 0;
     }
 
     private static Set<String> listDeletedBaseNames(Path directory, Set<String> currentEmailIds) throws IOException {

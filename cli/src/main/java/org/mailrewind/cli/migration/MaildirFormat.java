@@ -38,6 +38,9 @@ final class MaildirFormat {
     /** Marks an exported folder that has since been deleted or renamed. */
     static final String REMOVED_MARKER_FILE = "mailrewind-removed";
 
+    /** Names the mailbox and the installation whose email ids the base names hold. */
+    static final String SOURCE_FILE = "mailrewind-source";
+
     /** What an export records in a file's base name. */
     record ExportedName(Instant date, int zoneMinutes, String emailId, long sizeBytes) {}
 
@@ -51,6 +54,9 @@ final class MaildirFormat {
 
     /** Release 0.1.0 exported a dot as {@code &AC4-}. */
     static final String BASE64_DOT = "&AC4-";
+
+    /** A Windows file name has no colon, so programs and file servers there write one of these before the flags. */
+    private static final Pattern REPLACED_COLON = Pattern.compile("[;!\\x{F022}](?=2,[A-Za-z]*$)");
 
     private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\(2e|5c|7e)");
     private static final Pattern EXPORTED_BASE_NAME =
@@ -93,9 +99,13 @@ final class MaildirFormat {
                 : null;
     }
 
+    private static String restoreColon(String fileName) {
+        return REPLACED_COLON.matcher(fileName).replaceFirst(":");
+    }
+
     /** Returns the part of a file name that stays the same when the flags change. */
     static String getBaseName(String fileName) {
-        int separator = fileName.indexOf(':');
+        int separator = restoreColon(fileName).indexOf(':');
         return separator < 0 ? fileName : fileName.substring(0, separator);
     }
 
@@ -122,7 +132,7 @@ final class MaildirFormat {
     }
 
     static String getFlagLetters(String fileName) {
-        int separator = fileName.indexOf(FLAGS_SEPARATOR);
+        int separator = restoreColon(fileName).indexOf(FLAGS_SEPARATOR);
         return separator < 0
                 ? ""
                 : fileName.substring(separator + FLAGS_SEPARATOR.length()).split(",", 2)[0];

@@ -30,12 +30,52 @@ public final class MaildirReader {
     /** What Java makes of a byte of a file name that the locale's encoding cannot decode. */
     private static final String REPLACEMENT_CHARACTER = "\uFFFD";
 
+    private static final int MAX_LISTING_COUNT = 10;
+
+    interface Listing {
+        List<SourceFolder> listFolders() throws IOException;
+    }
+
     private record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {}
 
     private MaildirReader() {}
 
-    /** Lists every folder and message. Emails are read on demand. */
+    /**
+     * Lists every folder and message. Emails are read on demand. One listing can miss a file that moves meanwhile, so it is
+     * repeated until two agree.
+     */
     public static List<SourceFolder> readFolders(Path start) throws IOException {
+        return readUntilStable(() -> listFolders(start));
+    }
+
+    static List<SourceFolder> readUntilStable(Listing listing) throws IOException {
+        Set<String> previousFiles = collectFiles(listing.listFolders());
+        for (int count = 2; ; count++) {
+            List<SourceFolder> folders = new ArrayList<>(listing.listFolders());
+            Set<String> files = collectFiles(folders);
+            if (files.equals(previousFiles)) {
+                return folders;
+            }
+            if (count == MAX_LISTING_COUNT) {
+                folders.add(createEmptyFolder(
+                        FolderNames.INBOX,
+                        Kind.UNREADABLE,
+                        List.of("the Maildir changed during each of " + count + " listings, so mail of any folder may"
+                                + " be missing; stop its clients and deliveries, and import again")));
+                return folders;
+            }
+            previousFiles = files;
+        }
+    }
+
+    private static Set<String> collectFiles(List<SourceFolder> folders) {
+        return folders.stream()
+                .flatMap(folder -> folder.messages().stream())
+                .map(SourceFolder.Message::location)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<SourceFolder> listFolders(Path start) throws IOException {
         MaildirTree tree = MaildirTree.find(start);
         Set<String> subscriptions = findSubscriptions(tree.root());
         List<SourceFolder> folders = new ArrayList<>();
@@ -135,6 +175,9 @@ public final class MaildirReader {
                     List.copyOf(losses),
                     content));
         }
+        if (!removed) {
+            messages.addAll(listMissingFiles(directory, uidList, messages));
+        }
         messages.sort(Comparator.comparingLong(
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
@@ -150,6 +193,35 @@ public final class MaildirReader {
                         subscribed,
                         messages,
                         List.copyOf(warnings));
+    }
+
+    /** Returns an unreadable message for each exported file that {@code uidList} names and {@code messages} lack. */
+    private static List<SourceFolder.Message> listMissingFiles(
+            Path directory, UidList uidList, List<SourceFolder.Message> messages) {
+        Set<Long> presentUids = messages.stream().map(SourceFolder.Message::uid).collect(Collectors.toSet());
+        List<SourceFolder.Message> missing = new ArrayList<>();
+        uidList.uidsByBaseName().forEach((baseName, uid) -> {
+            MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(baseName);
+            if (exported != null && !presentUids.contains(uid)) {
+                missing.add(new SourceFolder.Message(
+                        Origin.MAILDIR,
+                        baseName,
+                        baseName,
+                        directory.resolve("cur").resolve(baseName).toString(),
+                        uid,
+                        exported.emailId(),
+                        List.of(),
+                        exported.date(),
+                        0,
+                        List.of(),
+                        () -> {
+                            throw new IOException(
+                                    "the file is missing, although " + MaildirFormat.UID_LIST_FILE
+                                            + " names it; the backup is incomplete, or a server has expunged the message from it");
+                        }));
+            }
+        });
+        return missing;
     }
 
     /** Adds the reason for each other flag to {@code losses}. */
@@ -201,9 +273,10 @@ public final class MaildirReader {
             return Files.exists(courierFile) ? CourierFiles.readSubscriptions(courierFile) : null;
         }
         List<String> lines = MaildirFormat.readControlFile(file);
-        String separatorPattern = lines.contains(MaildirFormat.SUBSCRIPTIONS_HEADER) ? "\t" : "\\.";
+        boolean hasHeader = lines.indexOf(MaildirFormat.SUBSCRIPTIONS_HEADER) == 0;
+        String separatorPattern = hasHeader ? "\t" : "\\.";
         return lines.stream()
-                .filter(line -> !line.equals(MaildirFormat.SUBSCRIPTIONS_HEADER))
+                .skip(hasHeader ? 1 : 0)
                 .map(line -> FolderNames.normalize(MaildirFormat.decodeFolderName(line, separatorPattern)))
                 .collect(Collectors.toSet());
     }

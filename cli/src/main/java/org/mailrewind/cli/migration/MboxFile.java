@@ -18,9 +18,11 @@ import java.util.regex.Pattern;
  * start with "From ", so a separator is recognized by its context. Strings hold one char per byte.
  */
 final class MboxFile {
+    static final String OFFSET = "[-+]\\d\\d(?::?\\d\\d)?";
+
     /** The date of a standard separator. Its groups are month, day, time, zone, year and another offset. */
-    static final Pattern SEPARATOR_DATE = Pattern.compile(
-            "([A-Z][a-z]{2}) +(\\d{1,2}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?) +(?:([-+]\\d{4}|[A-Z]{2,5}(?: [A-Z]{3,5})?) )?(\\d{4})(?: +([-+]\\d{4}))?");
+    static final Pattern SEPARATOR_DATE = Pattern.compile("([A-Z][a-z]{2}) +(\\d{1,2}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?) +"
+            + "(?:(" + OFFSET + "|[A-Z]{2,5}(?: [A-Z]{3,5})?) )?(\\d{4})(?: +(?:GMT|UTC)?(" + OFFSET + "))?");
 
     /** Has at most a sender, or a time or year in any format. */
     private static final Pattern POSSIBLE_SEPARATOR =

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class MboxFlags {
     private static final Map<Character, Integer> STATUS_BITS =
             Map.of('R', Flags.SEEN, 'A', Flags.ANSWERED, 'F', Flags.FLAGGED, 'D', Flags.DELETED, 'T', Flags.DRAFT);
     private static final int MOZILLA_FLAG_MASK = Flags.SEEN | Flags.ANSWERED | Flags.FLAGGED | Flags.DELETED;
+    private static final int MOZILLA_FORWARDED = 0x1000;
     private static final Pattern LABEL = Pattern.compile("\\s*\"((?:[^\"]|\"\")*+)\"|([^,]+)");
     private static final Pattern NON_KEYWORD_CHARACTER = Pattern.compile("[ (){%*\"\\\\\\]]");
 
@@ -55,6 +57,9 @@ final class MboxFlags {
         List<String> keywords =
                 new ArrayList<>(List.of(getText(headers, "X-Keywords").split(separators)));
         keywords.addAll(List.of(getText(headers, "X-Mozilla-Keys").split("[ \t]+")));
+        if ((parseMozillaStatus(headers).orElse(0) & MOZILLA_FORWARDED) != 0) {
+            keywords.add("$Forwarded");
+        }
         GmailLanguage names = Objects.requireNonNullElse(language, GmailLanguage.ENGLISH);
         int labelBits = language == null || labels.isEmpty() || labels.contains(names.unread()) ? 0 : Flags.SEEN;
         if (language == null && !labels.isEmpty()) {
@@ -82,6 +87,11 @@ final class MboxFlags {
                 .toList();
     }
 
+    private static OptionalInt parseMozillaStatus(HeaderBlock headers) {
+        String text = getText(headers, MOZILLA_FIELD);
+        return text.matches("\\p{XDigit}{4}") ? OptionalInt.of(Integer.parseInt(text, 16)) : OptionalInt.empty();
+    }
+
     static List<String> listLabels(HeaderBlock headers) {
         return LABEL.matcher(findLabels(headers).orElse(""))
                 .results()
@@ -106,9 +116,9 @@ final class MboxFlags {
      * also stored the email. Those programs append their fields, or replace the sender's.
      */
     private static int parseSystemBits(HeaderBlock headers, int labelBits) {
-        String mozillaStatus = getText(headers, MOZILLA_FIELD);
-        boolean hasMozillaStatus = mozillaStatus.matches("\\p{XDigit}{4}");
-        int mozillaBits = hasMozillaStatus ? Integer.parseInt(mozillaStatus, 16) & MOZILLA_FLAG_MASK : 0;
+        OptionalInt mozillaStatus = parseMozillaStatus(headers);
+        boolean hasMozillaStatus = mozillaStatus.isPresent();
+        int mozillaBits = mozillaStatus.orElse(0) & MOZILLA_FLAG_MASK;
         HeaderField first = headers.streamFields()
                 .filter(field -> field.hasName("Received")
                         || field.hasName(LABELS_FIELD)

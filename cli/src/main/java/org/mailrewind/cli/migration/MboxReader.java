@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class MboxReader {
             entry(-6, List.of("CST", "MDT")),
             entry(-5, List.of("EST", "CDT")),
             entry(-4, List.of("EDT")),
-            entry(0, List.of("UT", "UTC", "GMT", "WET")),
+            entry(0, List.of("Z", "UT", "UTC", "GMT", "WET")),
             entry(1, List.of("CET", "MET", "MEZ", "BST", "WEST", "WET DST")),
             entry(2, List.of("CEST", "MEST", "MESZ", "EET", "MET DST")),
             entry(3, List.of("EEST", "EET DST")),
@@ -57,10 +58,17 @@ public final class MboxReader {
             "(?mi)^(?:(?:X-)?Status|X-Keywords|X-UID|X-IMAPbase|X-Mozilla-(?:Status2?|Keys)|Content-Length|Lines):.*\r\n");
 
     private static final Pattern FIELD_BOUNDARY = Pattern.compile("(?<=\n)(?![ \t])");
-    private static final Pattern TRAILING_ZONE = Pattern.compile(" +([A-Z]{2,5})\\s*");
+    private static final Pattern ZONE =
+            Pattern.compile(" *(?:GMT|UTC)?(" + MboxFile.OFFSET + "|Z|[A-Z]{2,5}(?: DST)?)(?![A-Za-z])");
+    private static final Pattern TIME = Pattern.compile("\\d:\\d\\d");
+    private static final Pattern DAY_FIRST_DATE =
+            Pattern.compile(" (\\d{1,2}) ([A-Z][a-z]{2}) (\\d{4}) +(\\d{1,2}:\\d\\d(?::\\d\\d)?)");
+    private static final Pattern ISO_DATE =
+            Pattern.compile(" (\\d{4}-\\d\\d-\\d\\d)[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)");
 
     /** Thunderbird's exporters write the year before the time. */
-    private static final Pattern YEAR_BEFORE_TIME = Pattern.compile(" (\\d{4}) (\\d\\d:\\d\\d(?::\\d\\d)?)(?: GMT)?");
+    private static final Pattern YEAR_BEFORE_TIME =
+            Pattern.compile("([A-Z][a-z]{2} +\\d{1,2}) (\\d{4}) (\\d\\d:\\d\\d(?::\\d\\d)?)");
 
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("MMM d H:mm[:ss] uuuu", Locale.US);
     private static final String LABELS_WARNING = "the labels in " + MboxFlags.LABELS_FIELD
@@ -68,8 +76,12 @@ public final class MboxReader {
 
     private MboxReader() {}
 
-    /** Lists the messages. Only one email is in memory at a time. */
-    public static SourceFolder readFolder(Path file, String folderName) throws IOException {
+    /**
+     * Lists the messages. Only one email is in memory at a time.
+     *
+     * @param localZone applies to a separator's date that has no zone
+     */
+    public static SourceFolder readFolder(Path file, String folderName, ZoneId localZone) throws IOException {
         MboxFile mbox = new MboxFile(file);
         Instant fileTime = Files.getLastModifiedTime(file).toInstant();
         List<SourceFolder.Message> messages = new ArrayList<>();
@@ -92,7 +104,7 @@ public final class MboxReader {
             }
             List<String> losses = new ArrayList<>();
             List<String> flags = MboxFlags.parse(headers, language, losses);
-            Instant date = parseSeparatorDate(entry.separator(), losses)
+            Instant date = parseSeparatorDate(entry.separator(), localZone, losses)
                     .or(() -> parseHeaderDate(headers))
                     .orElse(fileTime);
             messages.add(new SourceFolder.Message(
@@ -165,24 +177,46 @@ public final class MboxReader {
         return HexFormat.of().formatHex(digest.digest());
     }
 
-    /** The date is in UTC unless it has a zone. An unknown zone is added to {@code losses}. */
-    private static Optional<Instant> parseSeparatorDate(String separator, List<String> losses) {
-        String line = YEAR_BEFORE_TIME.matcher(separator).replaceFirst(" $2 $1 ");
-        Matcher date = MboxFile.SEPARATOR_DATE.matcher(line);
-        if (!date.find()) {
-            return Optional.empty();
-        }
-        Matcher trailingZone = TRAILING_ZONE.matcher(line.substring(date.end()));
-        String zone = date.group(6) != null ? date.group(6) : date.group(4);
-        if (zone == null) {
-            zone = trailingZone.matches() ? trailingZone.group(1) : "UTC";
-        }
-        String text = String.join(" ", date.group(1), date.group(2), date.group(3), date.group(5));
+    /** Mail programs write a date without a zone in {@code localZone}. What is not understood is added to {@code losses}. */
+    private static Optional<Instant> parseSeparatorDate(String separator, ZoneId localZone, List<String> losses) {
+        String line = YEAR_BEFORE_TIME.matcher(separator).replaceFirst("$1 $3 $2");
+        Matcher standard = MboxFile.SEPARATOR_DATE.matcher(line);
+        Matcher dayFirst = DAY_FIRST_DATE.matcher(line);
+        Matcher iso = ISO_DATE.matcher(line);
         try {
-            return Optional.of(LocalDateTime.parse(text, DATE).toInstant(parseZone(zone, losses)));
+            if (standard.find()) {
+                String text =
+                        String.join(" ", standard.group(1), standard.group(2), standard.group(3), standard.group(5));
+                String zone = standard.group(6) != null ? standard.group(6) : standard.group(4);
+                return Optional.of(toInstant(
+                        LocalDateTime.parse(text, DATE),
+                        zone == null ? line.substring(standard.end()) : zone,
+                        localZone,
+                        losses));
+            } else if (dayFirst.find()) {
+                String text =
+                        String.join(" ", dayFirst.group(2), dayFirst.group(1), dayFirst.group(4), dayFirst.group(3));
+                return Optional.of(
+                        toInstant(LocalDateTime.parse(text, DATE), line.substring(dayFirst.end()), localZone, losses));
+            } else if (iso.find()) {
+                LocalDateTime time = LocalDateTime.parse(iso.group(1) + "T" + iso.group(2));
+                return Optional.of(toInstant(time, line.substring(iso.end()), localZone, losses));
+            }
         } catch (DateTimeException _) {
-            return Optional.empty();
+            // The line has a time, so the loss is added below.
         }
+        if (TIME.matcher(line).find()) {
+            losses.add("its date is that of its header or the file, because its separator's date is not understood");
+        }
+        return Optional.empty();
+    }
+
+    /** @param zoneText may begin with the zone */
+    private static Instant toInstant(LocalDateTime time, String zoneText, ZoneId localZone, List<String> losses) {
+        Matcher zone = ZONE.matcher(zoneText);
+        return zone.lookingAt()
+                ? time.toInstant(parseZone(zone.group(1), losses))
+                : time.atZone(localZone).toInstant();
     }
 
     private static ZoneOffset parseZone(String zone, List<String> losses) {

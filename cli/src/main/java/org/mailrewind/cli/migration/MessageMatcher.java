@@ -1,9 +1,14 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,10 +32,10 @@ import org.mailrewind.cli.migration.SourceFolder.Origin;
 final class MessageMatcher {
     /**
      * What two messages must share besides their bytes, strongest first. Only a file of the mailbox's own export has an
-     * email id, which finds its message after a move to another folder.
+     * email id, which finds its message after a move to another folder. Its date does so after a move by APPEND.
      */
-    private static final List<Function<Item, Object>> CRITERIA =
-            List.of(item -> List.of(item.folder(), item.uid()), Item::folder, Item::emailId);
+    private static final List<Function<Item, Object>> CRITERIA = List.of(
+            item -> List.of(item.folder(), item.uid()), Item::folder, Item::emailId, MessageMatcher::getMoveCriterion);
 
     /** A source message, described as the stored message that it would be. */
     private record Source(Message message, Item item, String digest, boolean releasedVariant) {}
@@ -69,6 +74,10 @@ final class MessageMatcher {
         return new Matches(existing, findPairedCopies(exact, existing.keySet()), superseded);
     }
 
+    private static Object getMoveCriterion(Item item) {
+        return item.emailId().isEmpty() ? item.emailId() : item.dateSeconds();
+    }
+
     /**
      * Here an email is its bytes and date, which a restoration keeps although it changes the id. One file represents it,
      * or all the copies that the mailbox held when it was deleted, whatever their ids.
@@ -103,7 +112,7 @@ final class MessageMatcher {
                 files.stream()
                         .filter(file -> file.message().origin() == Origin.DELETED_EXPORT)
                         .toList();
-            case STALE_EXPORT -> files.subList(0, 1);
+            case STALE_EXPORT -> List.of(Collections.max(files, Comparator.comparing(MessageMatcher::readChangeTime)));
         };
         List<String> unpairedFolders = new ArrayList<>(storedFolders);
         List<Source> unpairedFiles = new ArrayList<>();
@@ -113,6 +122,15 @@ final class MessageMatcher {
             }
         }
         return unpairedFiles.stream().skip(unpairedFolders.size()).toList();
+    }
+
+    /** Release 0.2.0 did not record which file of a deleted email is its last. A file's own time is its email's date. */
+    private static FileTime readChangeTime(Source file) {
+        try {
+            return (FileTime) Files.getAttribute(Path.of(file.message().location()), "unix:ctime");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Map<Message, Deque<Message>> findPairedCopies(List<Source> sources, Set<Message> paired) {

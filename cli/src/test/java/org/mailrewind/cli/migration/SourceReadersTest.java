@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,7 +84,8 @@ class SourceReadersTest {
     @ParameterizedTest
     @ValueSource(strings = {"\n", "\r\n"})
     void readsAnMboxWithEitherLineEnding(String lineEnding) throws IOException {
-        List<Message> messages = MboxReader.readFolder(writeFile("mbox", MBOX.replace("\n", lineEnding)), "INBOX")
+        List<Message> messages = MboxReader.readFolder(
+                        writeFile("mbox", MBOX.replace("\n", lineEnding)), "INBOX", ZoneOffset.UTC)
                 .messages();
         assertThat(messages)
                 .extracting(Message::internalDate, Message::flags)
@@ -96,10 +100,11 @@ class SourceReadersTest {
 
     @Test
     void anMboxMessageKeepsItsSourceIdWhenItsFlagsChange() throws IOException {
-        Message before = MboxReader.readFolder(writeFile("before", MBOX), "INBOX")
+        Message before = MboxReader.readFolder(writeFile("before", MBOX), "INBOX", ZoneOffset.UTC)
                 .messages()
                 .getFirst();
-        Message after = MboxReader.readFolder(writeFile("after", MBOX.replace("X-Status: F\n", "")), "INBOX")
+        Message after = MboxReader.readFolder(
+                        writeFile("after", MBOX.replace("X-Status: F\n", "")), "INBOX", ZoneOffset.UTC)
                 .messages()
                 .getFirst();
         assertThat(after.sourceId()).isEqualTo(before.sourceId());
@@ -202,6 +207,86 @@ class SourceReadersTest {
                 .containsExactly(email.replace("\n", "\r\n"));
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Mon Jan  6 10:00:00 2020 | 2020-01-06T15:00:00Z",
+                "Mon Jul  6 10:00:00 2020 remote from host | 2020-07-06T14:00:00Z",
+                "Mon Jan 06 2020 10:00:00 GMT | 2020-01-06T10:00:00Z",
+                "Mon Jan  6 10:00:00 2020 +03 | 2020-01-06T07:00:00Z",
+                "Mon Jan  6 10:00:00 2020 +03:30 | 2020-01-06T06:30:00Z",
+                "Mon Jan  6 10:00:00 2020 MET DST | 2020-01-06T08:00:00Z",
+                "Mon Jan  6 10:00:00 +03 2020 | 2020-01-06T07:00:00Z",
+                "Mon, 6 Jan 2020 10:00:00 +0300 | 2020-01-06T07:00:00Z",
+                "2020-01-06 10:00:00 | 2020-01-06T15:00:00Z",
+                "2020-01-06T10:00:00.5-01:00 | 2020-01-06T11:00:00.5Z"
+            })
+    void dateIsLocalUnlessItHasAZone(String date, Instant expectedDate) throws IOException {
+        Path file = writeFile("inbox", "From ann " + date + "\nSubject: x\n\nbody\n");
+
+        assertThat(MboxReader.readFolder(file, "INBOX", ZoneId.of("America/New_York"))
+                        .messages())
+                .extracting(Message::internalDate, Message::losses)
+                .containsExactly(tuple(expectedDate, List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"06/01/2020 10:00", "Mon Jan 46 10:00:00 2020", "Mon Jan  6 10:00:00 2020 +25"})
+    void dateThatIsNotUnderstoodIsALoss(String date) throws IOException {
+        assertThat(readMbox("From ann " + date + "\nSubject: x\n\nbody\n")
+                        .getFirst()
+                        .losses())
+                .singleElement()
+                .asString()
+                .contains("not understood");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {";", "!"})
+    void flagsFollowAReplacedColon(String separator) throws IOException {
+        writeFile("dovecot-uidlist", "3 V77 N3\n2 :a\n");
+        writeFile("cur/a" + separator + "2,S", "Subject: a\n\n");
+
+        assertThat(MaildirReader.readFolders(directory).getFirst().messages())
+                .extracting(Message::uid, Message::flags)
+                .containsExactly(tuple(2L, List.of("\\Seen")));
+    }
+
+    @Test
+    void subscriptionMayEqualTheFileHeader() throws IOException {
+        writeFile("cur/a:2,", "Subject: a\n\n");
+        writeFile("subscriptions", "V\t2\n\nV\t2\n");
+
+        assertThat(MaildirReader.readFolders(directory))
+                .extracting(SourceFolder::name)
+                .containsExactly("INBOX", "V/2");
+    }
+
+    @Test
+    void thunderbirdsForwardedBitBecomesAKeyword() throws IOException {
+        assertThat(readMbox(SEPARATOR + "X-Mozilla-Status: 1001\n\nbody\n")
+                        .getFirst()
+                        .flags())
+                .containsExactly("\\Seen", "$Forwarded");
+    }
+
+    @Test
+    void listingIsRepeatedUntilTwoAgree() throws IOException {
+        writeFile("cur/a:2,", "Subject: a\n\n");
+        List<SourceFolder> partial = MaildirReader.readFolders(directory);
+        writeFile("cur/b:2,", "Subject: b\n\n");
+        List<SourceFolder> whole = MaildirReader.readFolders(directory);
+
+        assertThat(MaildirReader.readUntilStable(List.of(partial, whole, whole).iterator()::next))
+                .isEqualTo(whole);
+        assertThat(MaildirReader.readUntilStable(Stream.iterate(whole, last -> last.equals(whole) ? partial : whole)
+                                .iterator()::next)
+                        .getLast()
+                        .kind())
+                .isEqualTo(SourceFolder.Kind.UNREADABLE);
+    }
+
     @Test
     void onlyACorrectContentLengthDelimitsAnEmail() throws IOException {
         String body = ">From here\n\n" + SEPARATOR + "Subject: enclosed\n\ntext\n";
@@ -222,7 +307,8 @@ class SourceReadersTest {
                         "mbox",
                         labels + "Sent,Opened,Starred,\"Tax, old\",$undonotice\n\n" + labels
                                 + "=?UTF-8?Q?Unread,B=C3=BCro?=\n\n"),
-                "INBOX");
+                "INBOX",
+                ZoneOffset.UTC);
         assertThat(folder.messages())
                 .extracting(Message::flags)
                 .containsExactly(List.of("\\Seen", "\\Flagged", "Sent", "Tax,_old"), List.of("B&APw-ro"));
@@ -354,7 +440,8 @@ class SourceReadersTest {
     @Test
     void refusesOtherFiles() throws IOException {
         Path file = writeFile("email", "Subject: a\n\n");
-        assertThatThrownBy(() -> MboxReader.readFolder(file, "INBOX")).hasMessageContaining("not an mbox");
+        assertThatThrownBy(() -> MboxReader.readFolder(file, "INBOX", ZoneOffset.UTC))
+                .hasMessageContaining("not an mbox");
         assertThatThrownBy(() -> readMbox(MBOX.replace('\n', '\r'))).hasMessageContaining("CR alone");
         assertThatThrownBy(() -> MaildirReader.readFolders(directory)).hasMessageContaining("not a Maildir");
     }
@@ -364,7 +451,10 @@ class SourceReadersTest {
     }
 
     private List<Message> readMbox(String content) throws IOException {
-        return MboxReader.readFolder(Files.writeString(Files.createTempFile(directory, "", ".mbox"), content), "INBOX")
+        return MboxReader.readFolder(
+                        Files.writeString(Files.createTempFile(directory, "", ".mbox"), content),
+                        "INBOX",
+                        ZoneOffset.UTC)
                 .messages();
     }
 

@@ -124,7 +124,10 @@ public final class ConfigurationReader {
     private @Nullable Object bindComponent(RecordComponent component, @Nullable Node node, String path)
             throws IOException {
         Setting setting = component.getAnnotation(Setting.class);
-        if (node != null) {
+        if (node == null && component.getType() == boolean.class && lineNumbers.containsKey(path)) {
+            // Whoever writes `read_only:` does not mean its default.
+            throw createError(path, "expected true or false");
+        } else if (node != null) {
             return bindValue(component.getGenericType(), node, path, setting);
         } else if (!setting.defaultValue().isEmpty()) {
             return parseScalar(component.getType(), setting.defaultValue(), setting);

@@ -80,6 +80,13 @@ class ConfigurationTest {
     }
 
     @Test
+    void aSwitchWithoutAValueIsRefused() {
+        assertThatThrownBy(
+                        () -> readNode(STORAGE_NODE.replace("token_file: token", "token_file: token, metrics_only: ")))
+                .hasMessageContaining("admin.tokens[0].metrics_only: expected true or false");
+    }
+
+    @Test
     void anEmptyFileNamesTheFirstRequiredKey() {
         assertThatThrownBy(() -> readNode("")).hasMessageContaining("line 1: name: this key is required");
     }

@@ -1,0 +1,33 @@
+package org.mailrewind.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.server.config.ConfigurationReader;
+import org.mailrewind.server.config.NodeConfiguration;
+
+class CredentialsTest {
+    @Test
+    void oneSecretCannotHaveTwoRoles(@TempDir Path directory) throws IOException {
+        Files.setPosixFilePermissions(
+                Files.writeString(directory.resolve("token"), "0123456789abcdef".repeat(2)),
+                PosixFilePermissions.fromString("rw-------"));
+        NodeConfiguration configuration = ConfigurationReader.readFile(
+                Files.writeString(directory.resolve("node.yaml"), """
+                        name: one
+                        role: storage
+                        data_directory: data
+                        cluster: {secret_file: token, storage_nodes: [{name: one, address: "127.0.0.1:7100"}]}
+                        admin:
+                          tokens: [{name: admin, token_file: token}, {name: monitoring, token_file: token, metrics_only: true}]
+                        """), NodeConfiguration.class);
+
+        assertThatThrownBy(() -> Credentials.load(configuration))
+                .hasMessageContaining("admin and monitoring have the same secret");
+    }
+}
