@@ -1,0 +1,22 @@
+# H3: on an overloaded machine an undo phase exceeds 2 minutes (open)
+
+**Found by** this project's fault tests, whose check of P7 allows a phase 2 minutes.
+
+**Symptom.** `bug-tests/limits/overloaded_machine_slows_undo.py` puts three storage nodes on one processor, beside eight busy processes, and
+undoes 65,536 changes in one mailbox. Without the busy processes that takes 17 s. With them it had not ended after 6 minutes.
+
+**Cause.** The low priority of the workers was the suspect. But the logs show over 30 terms in those 6 minutes: starved leaders miss the
+election timeout, or count as slow and hand over. A new leader starts a mailbox's replay and its stage again, so a mailbox that needs
+longer than a leadership lasts makes no progress. Cutovers that have finished stay finished.
+
+**Attempts**, one run each on a machine that other work loaded too. Both still failed the script.
+
+| Change | State after 120 s |
+| --- | --- |
+| None | Replaying |
+| Workers at normal priority, and a pacer that never throttles on one core | Replaying |
+| `cluster.election_timeout` of 10 s | Committing |
+
+**Why it stays.** No time limit can hold for every load, because the undo needs a fixed amount of processor time. Resuming one mailbox's
+work under a new leader would need its replay state in the log, which is a new design. The undo stays open and resumes, as P7 promises, and
+no mail is at risk.
