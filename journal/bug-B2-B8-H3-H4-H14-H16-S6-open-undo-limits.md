@@ -5,7 +5,6 @@ trigger, on a loaded machine, and exited with 1. The controls were not run.
 
 | Id | What showed | Cause | Script in `bug-tests` |
 | --- | --- | --- | --- |
-| H16 | A dead front-end kept undos refused | The level rises only when every node supports it | `operator/dead_frontend_blocks_upgrade` |
 | S6 | A sender's email had the header field of a notice | Mail is stored verbatim | `history/sender_imitates_notice` |
 
 H3, a phase that exceeds 2 minutes on an overloaded machine, has no script. It needs every core saturated, which would disturb the

@@ -4,8 +4,6 @@
 
 | Id | Why it is open | Script |
 | --- | --- | --- |
-| W4 | Two clocks that disagree have no majority, and mail is stamped by its leader's. The only alternative is to refuse mail until a third node runs. Not attempted. | `wrong_clocks_stamp_mail.py` |
-| W10 | If most clocks are wrong alike, nothing in the cluster has the right time. Stamps that clients have seen cannot change later. | The same, with `--scenario majority` |
 | H10 | A disk that was restored has exactly the files of one that stopped earlier. So a restarted replica must hear from each voter that may hold what it forgot, or risk the loss that L4 shows. | `fence_stops_live_majority.py` |
 | H2 | Unread damage on one replica and the loss of a second leave one usable replica of three, which is no quorum. The damaged one is fenced once it discards its data, as in H10. Only finding damage sooner narrows it. | None; it is H10's wait with another trigger |
 | H11 | After a failed sync the file's content is unknown, and a retry can report success for lost pages. Only reading the log again is safe, which a process restart does. Reopening it inside the process was not attempted. | `failed_log_sync_needs_restart.py` |

@@ -34,6 +34,6 @@ Discarding a returning replica erased the only copy of the lost mail.
 **Cost.** Sessions end after a resume. Deliveries wait for the coordinator's first heartbeat, 10 s at most. An import into a
 recovered shard may not keep its UIDVALIDITY. Kept data needs space and outlives the erasure bound.
 
-**Tests.** `HistoryGapTest` and `RecoveryIT.lossyRecoveryRenewsIdentifiersRepeatsLostUndosAndKeepsTheLostMail`.
+**Tests.** `HistoryGapTest` and `RecoveryIT.lossyRecoveryRenewsIdentifiersRepeatsLostUndosAndKeepsTheLostMail`. Three cases of the former failed with the gap disabled.
 The scripts `forced_recovery_reuses_identifiers.py`, `lossy_resume_reuses_identifiers.py` and `forced_recovery_loses_filter.py` (both
 scenarios) exit with 0, and the last two were seen to exit with 1 before the fix.

@@ -17,8 +17,15 @@
 | console-11 | A draft lost its scope in another operator's undo | It is offered only for the same scope |
 | console-12 | Several small statements | The stale banner has the cluster's time; a failed range shows no old totals; the summary, the test's range and the notice's title are complete; new purges are listed; a dialog closes with its view |
 
-**Not fixed.** Run test still answers for a range that Replay refuses. In console-2, a filter that becomes active between the
-comparison and the commit request is not noticed. In console-6, an operator who types another node's address stays signed in at the first.
+Three remainders were fixed later:
+
+| Bug | Remainder | Fix and test |
+| --- | --- | --- |
+| console-2 | A filter could become active between the console's comparison and its commit | The commit names the active filter, and the coordinator compares it (`CommandsTest.commitIsRefusedIfAnotherFilterHasBecomeActive`). |
+| console-6 | An operator who typed another node's address stayed signed in at the first | The token survives only a reload (`ConsoleIT.leavingThePageSignsOut`). |
+| console-12 | Run test answered for a range that Replay refuses | The coordinator validates the range first (`AdminServerTest.filterTestRefusesTheRangeThatAnUndoWouldRefuse`). |
+
+The tests of console-2 and console-12 failed without their fix.
 
 **Tests.** Seven new cases of `ConsoleIT`, and the end of `marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops`. Of console-12 they
 cover only the new purge and the dialog.

@@ -27,8 +27,8 @@ the time needs no special case. On one machine the clamp never moves the offset.
 
 ## Limits
 
-- After a full stop, two nodes that disagree cannot know which is right. Stopping mail for that seemed worse than wrong
-  stamps, so the wait for a third node is bounded, and only commands that depend on the time are refused.
+- After a full stop, two nodes that disagree cannot know which is right. Release 0.2.0 let each leader stamp its own time
+  after 15 s. Now [no leader logs an entry](bug-W4-W10-wrong-clocks.md) until another clock has confirmed its own.
 - If a machine is suspended, its monotonic clock stops, and its time is behind until the next sample.
 - `ClockQuorum` stays. Setting a shard's time back merges rows of its index, so it asks the voters afresh.
 

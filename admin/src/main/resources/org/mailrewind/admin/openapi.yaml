@@ -345,6 +345,7 @@ paths:
                 since: {$ref: "#/components/schemas/Point"}
                 until: {$ref: "#/components/schemas/Point"}
                 to: {$ref: "#/components/schemas/Point", description: "A rewind point. The test begins here if this is later than `since`."}
+                check_range: {type: boolean, description: Refuse points that an undo would refuse.}
                 mailboxes: {type: array, items: {type: string}, description: Limits the scope}
                 domains: {type: array, items: {type: string}, description: Limits the scope}
       responses:
@@ -467,7 +468,8 @@ paths:
             schema:
               properties:
                 skip: {type: array, items: {type: string}}
-                repair_revision: {type: integer, description: "From the reviewed report. Required unless the same token set the repair from the same address."}
+                repair_revision: {type: integer, description: "From the reviewed report. Required unless the same token set the repair from the same address, and it has replaced no other."}
+                active_filter_version: {type: integer, description: "If given, nothing is committed once another filter is active."}
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/abort:
     post:

@@ -175,6 +175,18 @@ class AdminServerTest {
     }
 
     @Test
+    void filterTestRefusesTheRangeThatAnUndoWouldRefuse() throws Exception {
+        String body = """
+                {"source": "keep;", "to": "1h", "since": "%s", "check_range": true}""";
+        assertThat(send("POST /api/v1/filters/test", READER, body.formatted("30m"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(send("POST /api/v1/filters/test", READER, body.formatted("2h"))
+                        .body())
+                .contains("precedes the rewind point");
+    }
+
+    @Test
     void readingAnEmailByIdIsAudited() throws Exception {
         assertThat(send("GET /api/v1/mailboxes/ann@example.com/emails/" + new EmailId(1), ADMIN, "")
                         .statusCode())

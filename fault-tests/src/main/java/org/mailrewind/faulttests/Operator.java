@@ -185,13 +185,14 @@ final class Operator {
             return new UndoHistory(
                     id, generation, Interval.endNow(startNanos), null, false, request.expectedRepair(), rulesVersion);
         }
+        long revision = admin.get("/undo?id=" + id).required("repair_revision").asLong();
         AtomicLong commitStartNanos = new AtomicLong();
         runPhase(
                 plan,
                 UndoPlan.Phase.COMMITTING,
                 () -> {
                     commitStartNanos.set(System.nanoTime());
-                    sendStep("/undo/commit", Map.of());
+                    sendStep("/undo/commit", Map.of("repair_revision", revision));
                 },
                 () -> waitForState(id, "committed"));
         boolean faultFree = injector != null && plan.faults().isEmpty();

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -72,6 +74,12 @@ public interface RaftNode extends AutoCloseable {
     default boolean lacksDownloadSpace() {
         return false;
     }
+
+    /**
+     * Makes this node refuse proposals as {@code OVERLOADED} while {@code guard} returns a reason. Its argument tells
+     * whether the proposing replica is its group's only voter.
+     */
+    default void setProposalGuard(Function<BooleanSupplier, Optional<String>> guard) {}
 
     /** Makes the bytes that the state machines have yet to write to their files count against the disk reserve. */
     default void setUnflushedBytesProbe(LongSupplier probe) {}

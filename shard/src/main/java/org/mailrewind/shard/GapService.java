@@ -14,11 +14,16 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Gap;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.RecordGap;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
@@ -158,6 +163,18 @@ final class GapService {
         CatchUpStatus.Builder status = CatchUpStatus.newBuilder()
                 .setAwaitsUndos(state.getCatchUpStage() != CatchUpStage.COMPLETE)
                 .setUndoSequence(UndoRows.readState(state).getSequence());
+        UndoState last = UndoRows.readState(state);
+        for (ResolvedRepair repair : UndoRows.listCommitted(state)) {
+            if (repair.getUndo() != last.getRepair().getUndo() || last.getStep() != UndoStep.UNDO_STEP_COMMIT) {
+                status.addUndos(toDirective(repair).setStep(UndoStep.UNDO_STEP_COMMIT));
+            }
+        }
+        if (last.getSequence() != 0) {
+            status.addUndos(toDirective(last.getRepair())
+                    .setStep(last.getStep())
+                    .setSequence(last.getSequence())
+                    .addAllSkippedAddresses(last.getSkippedAddressesList()));
+        }
         long version = state.getFilterVersion();
         if (version > request.getActiveFilter().getVersion()) {
             status.setLaterFilter(
@@ -184,5 +201,17 @@ final class GapService {
                 .setTerm(gap.term())
                 .setLastTimeMs(gap.lastTimeMs())
                 .build();
+    }
+
+    private static UndoDirective.Builder toDirective(ResolvedRepair repair) {
+        Repair.Builder bounded = repair.getRepair().toBuilder();
+        if (bounded.hasFilterSource()) {
+            bounded.setSupersedingFilterVersion(repair.getLastFilterVersion() + 1);
+        }
+        return UndoDirective.newBuilder()
+                .setUndo(repair.getUndo())
+                .setRewindPoint(repair.getRewindPoint())
+                .setScope(repair.getScope())
+                .setRepair(bounded);
     }
 }

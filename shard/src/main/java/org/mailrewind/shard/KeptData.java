@@ -21,7 +21,7 @@ record KeptData(Path shardsDirectory) {
     /** A survivor's last entries can be ones that it logged as a deposed leader, and that the group had replaced. */
     private static final Duration UNCOMMITTED_PERIOD = Duration.ofSeconds(5);
 
-    /** @param isComplete whether it has every acknowledged entry of the replica that it replaces */
+    /** The history that replaces a replica's. It is complete if it has every acknowledged entry of that replica. */
     record LeaderHistory(boolean isComplete, List<Gap> gaps) {
         static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of());
     }

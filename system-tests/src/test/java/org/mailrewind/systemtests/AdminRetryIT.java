@@ -55,6 +55,15 @@ class AdminRetryIT {
     }
 
     @Test
+    void refusedImportStaysRefused() throws Exception {
+        String user = CLUSTER.createMailbox();
+        String path = "mailboxes/" + user + "/messages?folder=Taxes&source_id=1";
+        sendExpecting(404, "storage1", "refused", "POST", path, "Subject: a\r\n\r\nb\r\n");
+        send("storage1", "folder", "POST", "mailboxes/" + user + "/folders", "{\"name\": \"Taxes\"}");
+        sendExpecting(404, "storage2", "refused", "POST", path, "Subject: a\r\n\r\nb\r\n");
+    }
+
+    @Test
     void repeatedFolderImportKeepsTheLaterUnsubscription() throws Exception {
         String user = CLUSTER.createMailbox();
         String folder = "{\"name\": \"Imported\", \"subscribed\": true}";

@@ -498,6 +498,16 @@ class ConsoleIT {
     }
 
     @Test
+    void leavingThePageSignsOut() throws Exception {
+        signIn("admin.token");
+        browser.getDriver().navigate().refresh();
+        browser.waitForText(".status-bar", "Signed in");
+        browser.openConsole(CLUSTER, "storage2");
+        browser.getDriver().navigate().back();
+        browser.waitForText("h1", "Sign in");
+    }
+
+    @Test
     void retriesAndSkipsFailedMailboxesAndShowsAFailedVerification() throws Exception {
         String address = CLUSTER.takeUnusedMailbox();
         Map<String, Object> failure =
@@ -574,6 +584,19 @@ class ConsoleIT {
     }
 
     @Test
+    void reusedRepairWarnsOfANewerFilter() throws Exception {
+        openRepair(CLUSTER.setFilter("discard;"));
+        browser.replaceValue("filter", "keep; # reused");
+        browser.clickElement("button", "Replay and preview");
+        browser.clickElement("a", "Continue to commit");
+        CLUSTER.run("undo", "abort");
+        String version = CLUSTER.setFilter("keep; # newer").replace("filter:", "v");
+
+        browser.clickElement("button", "Reuse its repair");
+        browser.waitForText(".notice", "Filter " + version + " became active after you edited");
+    }
+
+    @Test
     void replacementUndoIsAnnouncedAndTakesNoDraftWithAnotherScope() throws Exception {
         openRepair(CLUSTER.createSnapshot());
         browser.replaceValue("mailboxes", CLUSTER.takeUnusedMailbox());
@@ -621,6 +644,20 @@ class ConsoleIT {
                 .isEmpty();
 
         browser.waitForText(".checkbox", purgeInbox(CLUSTER.takeUnusedMailbox()) + " Purge");
+    }
+
+    @Test
+    void pointThatIsTypedInRepairDropsThePreparedRevert() throws Exception {
+        String undo = runUndo(CLUSTER.createSnapshot(), "--mailbox", CLUSTER.takeUnusedMailbox());
+        signIn("admin.token");
+        browser.clickElement("button[aria-label$='Undo " + undo + "']", "Revert");
+        showView("Repair");
+        browser.getElement(".choices input:checked");
+        browser.replaceValue("to", "1m");
+        browser.getDriver().navigate().refresh();
+        browser.waitForText(".checkbox", undo + " Rewound");
+        assertThat(browser.getDriver().findElements(By.cssSelector(".choices input:checked")))
+                .isEmpty();
     }
 
     @Test

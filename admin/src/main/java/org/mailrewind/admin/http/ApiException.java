@@ -68,6 +68,7 @@ public final class ApiException extends RuntimeException {
             case RefusedException refusal -> new ApiException(toCode(refusal.getCode()), message);
             case UnavailableException _, OverloadedException _, RpcException _ ->
                 new ApiException(Code.UNAVAILABLE, message);
+            case InterruptedException _ -> new ApiException(Code.UNAVAILABLE, "the client has closed its connection");
             case IllegalArgumentException _ -> invalid(message);
             default ->
                 new ApiException(Code.INTERNAL, "internal error (" + error + "); this node's log has the details");

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -24,6 +26,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Protocol;
@@ -37,6 +40,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+    /** A client that has closed its side may still read, as {@code nc} does, but more often it has left. */
+    private static final int HALF_CLOSED_QUERY_TIMEOUT_MS = 1000;
+
     /** Trusted Types without a policy make the browser refuse to parse any string as markup or script. */
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -51,8 +58,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private Router.Admission admission = createRefusal(ApiException.invalid("the request has no head"));
     private ByteString body = ByteString.EMPTY;
     private boolean refused;
-    private boolean executing;
+    private @Nullable Thread executingThread;
     private boolean closing;
+    private boolean inputEnded;
 
     private HttpConnection(Router router, String clientAddress) {
         this.router = router;
@@ -60,6 +68,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     public static void install(Connection connection, Router router) {
+        connection.getChannel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         connection
                 .getChannel()
                 .pipeline()
@@ -96,15 +105,30 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         closing |= event == Protocol.Event.DRAIN;
-        if (!executing && (closing || event instanceof IdleStateEvent)) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            handleEndOfInput(context);
+        } else if (executingThread == null && (closing || event instanceof IdleStateEvent)) {
+            context.close();
+        }
+    }
+
+    /** A change runs to its end, because an interrupt could leave it half made. */
+    private void handleEndOfInput(ChannelHandlerContext context) {
+        Thread thread = executingThread;
+        if (thread != null && admission.isQuery()) {
+            context.executor().schedule(thread::interrupt, HALF_CLOSED_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        } else if (context.channel().config().isAutoRead()) {
             context.close();
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (!executing) {
+        if (executingThread == null) {
             memory.close();
+        } else if (admission.isQuery()) {
+            executingThread.interrupt();
         }
         context.fireChannelInactive();
     }
@@ -152,12 +176,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private void startExecution(ChannelHandlerContext context) {
-        executing = true;
         context.channel().config().setAutoRead(false);
+        // One read, from before the FlowControlHandler, notices a client that leaves without releasing its next
+        // request.
+        context.pipeline().context(FlowControlHandler.class).read();
         var execution = admission.execution();
         ByteString received = body;
         body = ByteString.EMPTY;
-        CompletableFuture.supplyAsync(() -> execution.apply(received, memory), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(
+                        () -> execution.apply(received, memory),
+                        task -> executingThread = Thread.startVirtualThread(task))
                 .exceptionally(error -> ApiException.classify(error).toResponse())
                 .thenAcceptAsync(response -> send(context, response), context.executor());
     }
@@ -178,18 +206,21 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         HttpUtil.setKeepAlive(message, !closing);
-        executing = false;
+        executingThread = null;
         context.writeAndFlush(message).addListener(_ -> {
             memory.close();
             if (closing) {
                 context.close();
             } else {
                 context.channel().config().setAutoRead(true);
+                if (inputEnded) {
+                    handleEndOfInput(context);
+                }
             }
         });
     }
 
     private static Router.Admission createRefusal(ApiException error) {
-        return new Router.Admission(0, (_, _) -> error.toResponse());
+        return new Router.Admission(0, false, (_, _) -> error.toResponse());
     }
 }

@@ -13,12 +13,14 @@ import org.mailrewind.model.MemoryBudget;
  * A request that its route's access rule has admitted.
  *
  * @param token empty only on a public route
+ * @param clientSession distinguishes callers that share a token and an address; empty if the caller names none
  * @param idempotencyKey the client's key, or a random one
  * @param memory covers the body, and what a handler adds for a large response, until the response has been sent
  */
 public record Request(
         Optional<AdminToken> token,
         String clientAddress,
+        String clientSession,
         String idempotencyKey,
         Map<String, String> pathParameters,
         Map<String, List<String>> queryParameters,

@@ -31,7 +31,7 @@ public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final int MAX_ADMIN_BODY_BYTES = 64 << 20;
     private static final int MAX_READER_BODY_BYTES = 2 << 20;
-    private static final int MAX_IDEMPOTENCY_KEY_CHARS = 200;
+    private static final int MAX_HEADER_VALUE_CHARS = 200;
     private static final int MAX_CONCURRENT_REQUEST_COUNT = 512;
 
     /** Who may call a route. */
@@ -48,8 +48,9 @@ public final class Router {
         T handle(Request request) throws IOException, InterruptedException;
     }
 
-    /** A request whose head is accepted, so that its body is worth receiving. */
-    record Admission(int maxBodyBytes, BiFunction<ByteString, MemoryBudget.Reservation, Response> execution) {}
+    /** A request whose head is accepted, so that its body is worth receiving. A query only reads, so it may be interrupted. */
+    record Admission(
+            int maxBodyBytes, boolean isQuery, BiFunction<ByteString, MemoryBudget.Reservation, Response> execution) {}
 
     private record Route(String method, String path, Access access, Handler<Response> handler) {
         /** Returns the values of the path's {@code {name}} segments, if the other segments are equal. */
@@ -124,6 +125,7 @@ public final class Router {
             if (pathParameters.isPresent()) {
                 checkAccess(route.access(), token);
                 String key = getIdempotencyKey(head);
+                String session = readHeader(head, "Client-Session");
                 Map<String, List<String>> queryParameters = uri.parameters();
                 return new Admission(
                         switch (route.access()) {
@@ -131,11 +133,15 @@ public final class Router {
                             case READ -> MAX_READER_BODY_BYTES;
                             case ADMIN -> MAX_ADMIN_BODY_BYTES;
                         },
+                        route.access() == Access.READ
+                                || (route.access() == Access.ADMIN
+                                        && route.method().equals("GET")),
                         (body, memory) -> execute(
                                 route,
                                 new Request(
                                         token,
                                         clientAddress,
+                                        session,
                                         key,
                                         pathParameters.get(),
                                         queryParameters,
@@ -174,12 +180,17 @@ public final class Router {
 
     /** The key is qualified by the request line, so reusing it for another endpoint does not suppress that request. */
     private static String getIdempotencyKey(HttpRequest head) {
-        String key = head.headers().get("Idempotency-Key", "");
-        if (key.length() > MAX_IDEMPOTENCY_KEY_CHARS) {
-            throw ApiException.invalid("Idempotency-Key must not exceed " + MAX_IDEMPOTENCY_KEY_CHARS + " characters");
-        }
+        String key = readHeader(head, "Idempotency-Key");
         String qualified = head.method() + " " + head.uri() + " " + key;
         return (key.isEmpty() ? UUID.randomUUID() : UUID.nameUUIDFromBytes(qualified.getBytes(UTF_8))).toString();
+    }
+
+    private static String readHeader(HttpRequest head, String name) {
+        String value = head.headers().get(name, "");
+        if (value.length() > MAX_HEADER_VALUE_CHARS) {
+            throw ApiException.invalid(name + " must not exceed " + MAX_HEADER_VALUE_CHARS + " characters");
+        }
+        return value;
     }
 
     private static void checkAccess(Access access, Optional<AdminToken> token) {

@@ -96,6 +96,9 @@ public final class Backend {
             command.setIdempotencyKey(request.idempotencyKey());
         }
         command.getOriginBuilder().setActor(request.getActor()).setClientAddress(request.clientAddress());
+        if ((command.hasOpenUndo() || command.hasChangeUndo()) && hasReachedLevel3()) {
+            command.getOriginBuilder().setClientSession(request.clientSession());
+        }
         return callCoordinator(CoordinatorRequest.newBuilder().setCommand(command))
                 .getId();
     }
@@ -136,6 +139,10 @@ public final class Backend {
     /** Returns whether every node has left release 0.1.0. */
     boolean isUpgraded() {
         return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2);
+    }
+
+    boolean hasReachedLevel3() {
+        return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
     /** Refuses {@code feature} as retryable until every node has left release 0.1.0. */
@@ -223,6 +230,9 @@ public final class Backend {
         Deque<Call> calls = new ArrayDeque<>();
         shardNumbers.forEach(shard -> calls.add(new Call(shard, startCall(shard, request, SHARD_TIMEOUT))));
         while (!calls.isEmpty()) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new UnavailableException("the client has closed its connection", false);
+            }
             Call call = calls.remove();
             ControlResponse page = call.response().join();
             pageConsumer.accept(page);

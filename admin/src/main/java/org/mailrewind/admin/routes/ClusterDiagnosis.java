@@ -66,6 +66,11 @@ final class ClusterDiagnosis {
     }
 
     private void checkNodes() {
+        if (!survey.getDisputedNodeNames().isEmpty()) {
+            addHealthProblem("writes are refused on " + String.join(", ", survey.getDisputedNodeNames())
+                    + ", because no majority of the running storage nodes' clocks agrees on the time;"
+                    + " correct the wrong clock, or start another storage node");
+        }
         for (Node node : survey.listNodes()) {
             String name = node.getDescription().getName();
             if (survey.findReport(node).isEmpty()) {

@@ -48,6 +48,7 @@ final class ClusterSurvey {
 
     private final Topology topology;
     private final List<String> nodeWarnings = new ArrayList<>();
+    private final List<String> disputedNodeNames = new ArrayList<>();
     private final Map<String, NodeReport> reportsByName = new TreeMap<>();
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
     private final Map<Integer, List<Replica>> replicasByGroup = new HashMap<>();
@@ -144,6 +145,11 @@ final class ClusterSurvey {
         return nodeWarnings;
     }
 
+    /** Returns the nodes that refuse writes because they cannot tell the time. */
+    List<String> getDisputedNodeNames() {
+        return disputedNodeNames;
+    }
+
     long getClockOffsetMs(Node node) {
         return clockOffsetsMs.getOrDefault(node.getDescription().getName(), 0L);
     }
@@ -196,6 +202,9 @@ final class ClusterSurvey {
         String name = node.getDescription().getName();
         NodeReport report = response.getReport();
         reportsByName.put(name, report);
+        if (response.getTimeDisputed()) {
+            disputedNodeNames.add(name);
+        }
         response.getWarningsList().forEach(warning -> nodeWarnings.add(name + ": " + warning));
         if (response.hasOpenUndo()) {
             openUndo = Optional.of(response.getOpenUndo());

@@ -27,6 +27,7 @@ import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
@@ -98,8 +99,8 @@ public record FilterRoutes(Backend backend) {
         return Json.createObject().put("valid", true);
     }
 
-    private JsonNode testFilter(Request request) {
-        Fields fields = request.readFields("source", "since", "until", "to", "mailboxes", "domains");
+    private JsonNode testFilter(Request request) throws InterruptedException {
+        Fields fields = request.readFields("source", "since", "until", "to", "mailboxes", "domains", "check_range");
         String source = fields.getText("source");
         // The counts tell whether a body holds a given text, so repeated tests would reveal the body.
         if (Arguments.compileFilter(source).readsBody()
@@ -124,6 +125,15 @@ public record FilterRoutes(Backend backend) {
                     "until, to, mailboxes and domains need release 0.2.0 on every node; finish the upgrade first");
         }
         UndoRoutes.checkScope(backend, test.getScope());
+        if (fields.getBoolean("check_range", false)) {
+            OpenUndo.Builder undo = OpenUndo.newBuilder()
+                    .setRewindPoint(test.hasRewindPoint() ? test.getRewindPoint() : test.getSince());
+            undo.getRepairBuilder().setSince(test.getSince());
+            if (test.hasUntil()) {
+                undo.getRepairBuilder().setUntil(test.getUntil());
+            }
+            backend.query(Backend.createQuery(Subject.SUBJECT_NOTICES).setCheckedRange(undo));
+        }
         UndoTotalsBuilder totals = new UndoTotalsBuilder();
         long[] changedCount = {0};
         backend.scanEveryShard(ControlRequest.newBuilder().setTestFilter(test), page -> {

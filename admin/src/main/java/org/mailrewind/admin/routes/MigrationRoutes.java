@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -80,13 +81,16 @@ public final class MigrationRoutes {
                 .setImportUidValidity(getUnsigned(fields, "uid_validity", UidSet.MAX_UID))
                 .setImportUidNext(getUnsigned(fields, "uid_next", FolderNames.MAX_IMPORTED_UID));
         backend.checkUpgradeFinished("import");
-        recordOncePerHour(request, "mailbox import", address);
         try {
-            backend.callMailbox(
+            runAuditedImport(
+                    request,
                     address,
-                    MailboxRequest.newBuilder()
-                            .setRequestId(Backend.createRequestId(request, 1))
-                            .setCreateFolder(folder));
+                    () -> checkMailboxExists(address),
+                    () -> backend.callMailbox(
+                            address,
+                            MailboxRequest.newBuilder()
+                                    .setRequestId(Backend.createRequestId(request, 1))
+                                    .setCreateFolder(folder)));
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof RefusedException refusal
                     && refusal.getCode() == FailureCode.FAILURE_CODE_ALREADY_EXISTS)) {
@@ -107,13 +111,13 @@ public final class MigrationRoutes {
         String name = FolderNames.validate(request.readFields("name").getText("name"));
         String address = MailboxRoutes.getAddress(backend, request);
         backend.checkUpgradeFinished("import");
-        recordOncePerHour(request, "mailbox import", address);
-        setSubscribed(request, address, name, true);
+        runAuditedImport(
+                request, address, () -> checkMailboxExists(address), () -> setSubscribed(request, address, name, true));
         return Json.createObject().put("name", name);
     }
 
-    private void setSubscribed(Request request, String address, String name, boolean subscribed) {
-        backend.callMailbox(
+    private MailboxResponse setSubscribed(Request request, String address, String name, boolean subscribed) {
+        return backend.callMailbox(
                 address,
                 MailboxRequest.newBuilder()
                         .setRequestId(Backend.createRequestId(request, 2))
@@ -140,13 +144,15 @@ public final class MigrationRoutes {
                         append.setInternalDateMs(Arguments.parseTimeMs("internal_date", date, backend.getTimeMs())));
         request.findParameter("zone_minutes").ifPresent(text -> append.setZoneMinutes(parseZoneMinutes(text)));
         backend.checkUpgradeFinished("import");
-        recordOncePerHour(request, "mailbox import", address, () -> getFolder(address, folder));
-        append.setContent(backend.uploadEmail(address, request.body()));
-        List<Integer> uids = backend.callMailbox(
+        List<Integer> uids = runAuditedImport(
+                        request,
                         address,
-                        MailboxRequest.newBuilder()
-                                .setRequestId(Backend.createRequestId(request, 3))
-                                .setAppend(append))
+                        () -> getFolder(address, folder),
+                        () -> backend.callMailbox(
+                                address,
+                                MailboxRequest.newBuilder()
+                                        .setRequestId(Backend.createRequestId(request, 3))
+                                        .setAppend(append.setContent(backend.uploadEmail(address, request.body())))))
                 .getPlaced()
                 .getUidsList();
         return Json.createObject()
@@ -290,12 +296,28 @@ public final class MigrationRoutes {
     }
 
     private void recordOncePerHour(Request request, String action, String address) throws InterruptedException {
-        recordOncePerHour(
-                request,
-                action,
-                address,
-                () -> backend.callMailbox(
-                        address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance())));
+        recordOncePerHour(request, action, address, () -> checkMailboxExists(address));
+    }
+
+    private void checkMailboxExists(String address) {
+        backend.callMailbox(address, MailboxRequest.newBuilder().setListFolders(ListFolders.getDefaultInstance()));
+    }
+
+    /** Sends {@code write} even if {@code precondition} fails, because only the shard remembers the request's refusal. */
+    private MailboxResponse runAuditedImport(
+            Request request, String address, Runnable precondition, Supplier<MailboxResponse> write)
+            throws InterruptedException {
+        try {
+            recordOncePerHour(request, "mailbox import", address, precondition);
+        } catch (CompletionException | ApiException e) {
+            if (e instanceof CompletionException && !(e.getCause() instanceof RefusedException)) {
+                throw e;
+            }
+            MailboxResponse response = write.get();
+            recordOncePerHour(request, "mailbox import", address, () -> {});
+            return response;
+        }
+        return write.get();
     }
 
     /** A migration makes a request per folder and email, which would flood the audit log. */

@@ -30,7 +30,6 @@ import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.ResumeRequest;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.RpcClient;
@@ -302,7 +301,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .setIsComplete(recovery.leaderless() && includesLog(recovery.survivor(), replica));
         if (request.getIsComplete()
                 || recovery.group() == Topologies.COORDINATOR_GROUP
-                || !Topologies.getFeatureLevel(backend.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                || !backend.hasReachedLevel3()) {
             return CompletableFuture.completedFuture(request);
         }
         DiscardedHistory.Builder history = DiscardedHistory.newBuilder()

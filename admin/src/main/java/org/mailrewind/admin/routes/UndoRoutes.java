@@ -109,9 +109,12 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     }
 
     private JsonNode commit(Request request) throws InterruptedException {
-        Fields fields = request.readFields("skip", "repair_revision");
+        Fields fields = request.readFields("skip", "repair_revision", "active_filter_version");
         ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
+        if (backend.hasReachedLevel3()) {
+            fields.findCount("active_filter_version").ifPresent(commit::setActiveFilterVersion);
+        }
         return change(request, commit, 0);
     }
 

@@ -1,5 +1,5 @@
-// The admin API client. The token is in sessionStorage: it survives a reload, ends with the tab, and is never sent
-// implicitly, so there is no cross-site request forgery.
+// The admin API client. The token is in sessionStorage: it survives only a reload, and is never sent implicitly, so
+// there is no cross-site request forgery.
 
 const TOKEN_KEY = "token";
 const REQUEST_TIMEOUT_MS = 60_000;
@@ -21,6 +21,17 @@ export class ApiError extends Error {
 
 /** Dispatches `unauthenticated` when a node refuses the token. */
 export const sessionEvents = new EventTarget();
+
+// Each node is an origin of its own, so signing out on another node cannot remove this one's token. Leaving does.
+if (/** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"))[0]?.type !== "reload") {
+  removeToken();
+}
+addEventListener("pageshow", (event) => {
+  if (event.persisted) {
+    removeToken();
+    location.reload();
+  }
+});
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;

@@ -10,11 +10,12 @@ import { getOpenUndo, state } from "./monitor.js";
 /**
  * Lists are the text of their fields. `replacesFilter` is null until the operator chooses or edits the script.
  * `source` is null until then too, and stands for the active filter. `activeVersion` is the filter version that was
- * active when `source` was last edited. `isPrepared` means that an event selected the cancellations.
+ * active when `source` was last edited. `sentAt` is when an undo got this `source`. `isPrepared` means that an event
+ * selected the cancellations.
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[], rescan: boolean, rescanIf: string, isPrepared?: boolean}} Draft
+ *   revertUndos: string[], rescan: boolean, rescanIf: string, sentAt?: string, isPrepared?: boolean}} Draft
  */
 
 /**
@@ -64,7 +65,7 @@ function writeItem(key, value) {
  * @param {Undo} undo
  * @returns {Draft}
  */
-export function createDraft({ to, mailboxes, domains, repair }) {
+export function createDraft({ to, mailboxes, domains, repair, repair_set_at: sentAt }) {
   return {
     to,
     mailboxes: mailboxes.join(", "),
@@ -72,6 +73,7 @@ export function createDraft({ to, mailboxes, domains, repair }) {
     replacesFilter: repair.filter !== null,
     source: repair.filter,
     activeVersion: null,
+    sentAt,
     since: repair.since ?? "",
     until: repair.until ?? "",
     cancelOperations: repair.cancel_operations,

@@ -32,6 +32,20 @@ export function findActiveVersion(filters) {
 }
 
 /**
+ * Returns whether the active filter was set after the draft's script was last edited or sent.
+ *
+ * @param {ReturnType<typeof getDraft>} draft
+ * @param {Filter[]} filters
+ */
+export function hasNewerFilter({ source, activeVersion, sentAt }, filters) {
+  if (activeVersion !== null) {
+    return activeVersion !== findActiveVersion(filters);
+  }
+  const activatedAt = filters.find(({ active }) => active)?.time;
+  return source !== null && Date.parse(activatedAt ?? "") > Date.parse(sentAt ?? "");
+}
+
+/**
  * Returns the version that the rewind point names, and otherwise the active one.
  *
  * @param {Filter[]} filters
@@ -47,7 +61,14 @@ async function runFilterTest(source) {
   const { since, until } = buildRepairRequest(getDraft());
   const point = since ?? rewind.to ?? "1h";
   /** @type {FilterTest} */
-  const test = await postJson("/filters/test", { ...rewind, to: since && rewind.to, source, since: point, until });
+  const test = await postJson("/filters/test", {
+    ...rewind,
+    to: since && rewind.to,
+    source,
+    since: point,
+    until,
+    check_range: true,
+  });
   const scope = describeScope(rewind);
   const limits = `${scope && ` to ${scope}`} since ${point}${since && rewind.to ? ` and not before ${rewind.to}` : ""}${until ? ` until ${until}` : ""}`;
   return [
@@ -135,9 +156,7 @@ export async function createFilterRepair(filters) {
         () => loadVersion(version),
       ),
   );
-  const isOutdated =
-    (getDraft().activeVersion ?? activeVersion) !== activeVersion ||
-    Boolean(getOpenUndo()?.repair.superseding_filter_version);
+  const isOutdated = hasNewerFilter(getDraft(), filters) || Boolean(getOpenUndo()?.repair.superseding_filter_version);
   const outdatedNotice =
     isOutdated && renderNotice("warning", `Filter v${activeVersion} became active after you edited this script.`);
   const cards = div(

@@ -63,7 +63,7 @@
  * @typedef {{id: string, state: UndoState, running: boolean, paused: boolean, error: string | null, actor: string,
  *   to: string, mailboxes: string[], domains: string[], repair: Repair, repair_revision: number,
  *   repair_actor: string, repair_set_at: string, activated_filter_version: number | null,
- *   filter_after_commit: {changes: boolean, summary: string} | null,
+ *   filter_after_commit: {changes: boolean, active_version: number, summary: string} | null,
  *   started_at: string, finished_at: string | null, verbs_replayed: number, verbs_per_second: number,
  *   seconds_left: number | null, mailboxes_done: number, mailboxes_total: number, mailboxes_changed: number,
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],

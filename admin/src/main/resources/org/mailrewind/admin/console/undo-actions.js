@@ -1,6 +1,6 @@
 // The commands of an open undo, and the conditions that need the operator.
 
-/** @import { Undo } from "./types.js" */
+/** @import { Filter, Undo } from "./types.js" */
 import { getJson } from "./api.js";
 import { renderActionButton, renderCard, renderNotice, renderTable, requestConfirmation } from "./components.js";
 import { a, button, p, span, strong } from "./dom.js";
@@ -16,6 +16,7 @@ import {
 } from "./draft.js";
 import { formatQuantity } from "./format.js";
 import { changeUndo, getReportedUndo, state } from "./monitor.js";
+import { hasNewerFilter } from "./repair-filter.js";
 import { renderRepairSummary } from "./undo-status.js";
 
 /** @typedef {{readOnly: boolean, errorOutput: HTMLElement}} ActionOptions */
@@ -38,16 +39,10 @@ async function commitUndo(undo) {
   ];
   if (await requestConfirmation(`Commit undo ${undo.id}?`, description, "Commit", "primary")) {
     // A filter change ends the repair's range without a new revision.
-    /** @type {Undo} */
-    const current = await getJson("/undo", { id: undo.id });
-    if (
-      current.state === "replayed" &&
-      current.repair_revision === undo.repair_revision &&
-      JSON.stringify(current.filter_after_commit) !== JSON.stringify(undo.filter_after_commit)
-    ) {
-      throw new Error("Nothing was committed: another filter has become active. Check the repair, and commit again.");
-    }
-    await changeUndo("commit", undo, { repair_revision: undo.repair_revision });
+    await changeUndo("commit", undo, {
+      repair_revision: undo.repair_revision,
+      active_filter_version: undo.filter_after_commit?.active_version,
+    });
   }
 }
 
@@ -106,6 +101,13 @@ async function repeatStep(undo, skip) {
   let openUndo = undo;
   if (undo.state === "aborted") {
     const draft = createDraft(undo);
+    /** @type {{filters: Filter[]}} */
+    const { filters } = await getJson("/filters");
+    if (hasNewerFilter(draft, filters)) {
+      throw new Error(
+        "Another filter became active after this repair was set. Reuse its repair, and check the script.",
+      );
+    }
     const repair = { ...buildRepairRequest(draft), override_later_filters: undo.repair.override_later_filters };
     openUndo = await changeUndo("rewind", null, buildRewindRequest(draft));
     recordSentRepair(await changeUndo("repair", openUndo, repair));

@@ -28,6 +28,7 @@ import {
   recordSentRepair,
   replacesFilter,
   setPendingRun,
+  setRewindPoint,
   updateDraft,
 } from "./draft.js";
 import { describeOperationEffect, describeUndoEffect, fetchHistory, findPointTimeMs, listEvents } from "./events.js";
@@ -47,7 +48,16 @@ const OPERATIONS_INTERVAL_MS = 5_000;
  */
 function renderDraftField(name, title, placeholder, disabled = false) {
   const control = createTextInput({ name, placeholder, disabled, value: getDraft()[name] });
-  control.addEventListener("input", () => updateDraft({ [name]: control.value.trim() }));
+  control.addEventListener("input", () => {
+    if (name === "to" && getDraft().isPrepared) {
+      setRewindPoint(control.value.trim());
+      for (const checkbox of document.querySelectorAll(".choices input")) {
+        /** @type {HTMLInputElement} */ (checkbox).checked = false;
+      }
+    } else {
+      updateDraft({ [name]: control.value.trim() });
+    }
+  });
   return renderField(title, control);
 }
 

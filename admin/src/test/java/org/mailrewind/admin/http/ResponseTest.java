@@ -46,7 +46,14 @@ class ResponseTest {
     /** JSON escapes each control character as six bytes. */
     private Response createResponse(int fieldCount) {
         Request request = new Request(
-                Optional.empty(), "", "", Map.of(), Map.of(), ByteString.EMPTY, budget.openReservation(new Object()));
+                Optional.empty(),
+                "",
+                "",
+                "",
+                Map.of(),
+                Map.of(),
+                ByteString.EMPTY,
+                budget.openReservation(new Object()));
         JsonNode tree = Json.toArray(Collections.nCopies(fieldCount, "\1".repeat(1000)));
         return Response.ofJson(200, tree, request::reserveResponseMemory);
     }

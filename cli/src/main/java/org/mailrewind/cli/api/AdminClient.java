@@ -178,6 +178,7 @@ public final class AdminClient {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .method(method, body)
                 .header("Authorization", authorization)
+                .header("Client-Session", ClientSession.ID)
                 .header("Idempotency-Key", createIdempotencyKey());
         if (contentType != null) {
             request.header("Content-Type", contentType);

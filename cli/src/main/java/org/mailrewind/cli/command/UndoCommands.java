@@ -280,7 +280,7 @@ final class UndoCommands extends BaseCommand {
                             names = "--revision",
                             paramLabel = "NUMBER",
                             description =
-                                    "Commit only this repair revision, as `undo report` shows it. Without it, a terminal shows the report and asks. Required unless you set the repair from this machine.")
+                                    "Commit only this repair revision, as `undo report` shows it. Without it, a terminal shows the report and asks. Required unless you set the repair from this machine and, if it replaced another, in this login session.")
                     @Nullable
                     Long revision)
             throws IOException, InterruptedException {

@@ -9,7 +9,6 @@ import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
@@ -17,13 +16,14 @@ import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.state.LostDirectives;
+import org.mailrewind.coordinator.state.LostUndos;
 import org.mailrewind.coordinator.state.States;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes one shard and the coordinator agree again after either may have lost entries. The shard gets the active filter,
- * the snapshots and the undo steps that it lacks, and the coordinator adopts a filter that only the shard has.
+ * the snapshots and the undo steps that it lacks, and the coordinator adopts a filter and undo steps that only the shard has.
  */
 final class CatchUpTask implements ShardTask {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUpTask.class);
@@ -39,7 +39,7 @@ final class CatchUpTask implements ShardTask {
     /** Null until the shard has reported its last directive. */
     private @Nullable Deque<LostDirectives.Step> steps;
 
-    private @Nullable FilterScript laterFilter;
+    private CatchUpStatus lastStatus = CatchUpStatus.getDefaultInstance();
 
     CatchUpTask(int shard, Environment environment) {
         this.shard = shard;
@@ -79,7 +79,7 @@ final class CatchUpTask implements ShardTask {
     }
 
     private Next onStatus(CatchUpStatus status) {
-        laterFilter = status.hasLaterFilter() ? status.getLaterFilter() : null;
+        lastStatus = status;
         if (!status.getAwaitsUndos()) {
             return Next.NOTHING;
         }
@@ -125,6 +125,13 @@ final class CatchUpTask implements ShardTask {
 
     @Override
     public Command.@Nullable Builder createResult() {
-        return laterFilter == null ? null : Command.newBuilder().setAdoptFilter(laterFilter);
+        CatchUpStatus.Builder lost = lastStatus.toBuilder().clearUndos();
+        CoordinatorState state = environment.state().get();
+        lastStatus.getUndosList().stream()
+                .filter(directive -> LostUndos.isLost(state, directive))
+                .forEach(lost::addUndos);
+        return lost.hasLaterFilter() || lost.getUndosCount() > 0
+                ? Command.newBuilder().setAdoptFromShard(lost)
+                : null;
     }
 }

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.mailrewind.client.ControlClient;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
@@ -17,6 +18,7 @@ import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.coordinator.state.EventOrder;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
@@ -24,9 +26,12 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One term of leadership: the tasks, the failure detector and the waiting queries. Runs on the scheduler's thread. */
 final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long PLANNING_INTERVAL_MS = 500;
     private static final long CLOCK_OFFSET_POLL_INTERVAL_MS = 50;
     private static final int MAX_WAIT_MS = 60_000;
@@ -98,7 +103,10 @@ final class Leadership {
             return CompletableFuture.failedFuture(createLeaderChangeError());
         }
         if (!(command.hasOpenUndo() || command.hasPurge() || command.hasDeleteMailbox()) || monitor.hasClockOffsets()) {
-            return logCommand(command);
+            return logCommand(command).thenApply(response -> {
+                Commands.describeOutcome(command.build(), response).ifPresent(text -> LOG.info("Audit: {}", text));
+                return response;
+            });
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         environment.scheduler().schedule(CLOCK_OFFSET_POLL_INTERVAL_MS, () -> delay.complete(null));
@@ -185,6 +193,16 @@ final class Leadership {
 
     private CoordinatorResponse createResponse(Query query) {
         CoordinatorState state = environment.state().get();
+        if (query.hasCheckedRange()) {
+            try {
+                Commands.checkRange(
+                        state, query.getCheckedRange(), environment.scheduler().getTimeMs(), monitor.getClockSkewMs());
+            } catch (RefusedException refusal) {
+                return CoordinatorResponse.newBuilder()
+                        .setFailure(refusal.getFailure())
+                        .build();
+            }
+        }
         CoordinatorState.Builder selection = Queries.select(state, query);
         if (selection.getOperationsCount() > 0) {
             EventOrder order = new EventOrder(state, environment.scheduler().getTimeMs());

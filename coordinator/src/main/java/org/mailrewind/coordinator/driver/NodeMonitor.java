@@ -146,7 +146,11 @@ final class NodeMonitor {
                 environment.state().get(),
                 node -> Optional.ofNullable(heartbeats.get(node.getId()))
                         .filter(heartbeat -> nowMs - heartbeat.receivedMs() < DOWN_TIMEOUT_MS)
-                        .map(Heartbeat::report));
+                        .map(Heartbeat::report),
+                node -> nowMs
+                        - Optional.ofNullable(heartbeats.get(node.getId()))
+                                .map(Heartbeat::receivedMs)
+                                .orElse(startedMs));
     }
 
     private PlacementPlanner.Observations observeNodes(Topology topology, long nowMs) {

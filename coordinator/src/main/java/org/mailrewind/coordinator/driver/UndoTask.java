@@ -17,6 +17,7 @@ import org.mailrewind.coordinator.proto.NodeProgress;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.ClientAddresses;
 
@@ -34,6 +35,11 @@ final class UndoTask implements ShardTask {
     private final UndoDirective directive;
     private final UndoProgress[] progressByShard;
     private final BitSet blockedShards = new BitSet();
+
+    /** The shards that have refused the commit, because they lack its replay, and those that are still repeating that. */
+    private final BitSet refusingShards = new BitSet();
+
+    private final BitSet replayingShards = new BitSet();
     private String refusal = "";
 
     UndoTask(Undo undo, Environment environment) {
@@ -63,12 +69,21 @@ final class UndoTask implements ShardTask {
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
-        return ControlRequest.newBuilder().setDirectUndo(directive);
+        return replayingShards.get(shard)
+                ? ControlRequest.newBuilder()
+                        .setDirectUndo(
+                                LostDirectives.createReplay(environment.state().get(), undo).toBuilder()
+                                        .setWaitMs(directive.getWaitMs()))
+                : ControlRequest.newBuilder().setDirectUndo(directive);
     }
 
     @Override
     public Next onResponse(int shard, ControlResponse response) {
         UndoProgress progress = response.getUndoProgress();
+        if (replayingShards.get(shard)) {
+            replayingShards.set(shard, !progress.getDone() && !progress.getBlocked());
+            return Next.POLL;
+        }
         if (progress.getSequence() != directive.getSequence()) {
             return Next.POLL;
         }
@@ -79,6 +94,11 @@ final class UndoTask implements ShardTask {
 
     @Override
     public Next onRefusal(int shard, RefusedException refused) {
+        if (directive.getStep() == UndoStep.UNDO_STEP_COMMIT && !refusingShards.get(shard)) {
+            refusingShards.set(shard);
+            replayingShards.set(shard);
+            return Next.CONTINUE;
+        }
         refusal = "shard " + shard + " refused the undo: " + refused.getMessage();
         blockedShards.set(shard);
         return Next.NOTHING;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.Failure;
@@ -37,6 +38,7 @@ import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -154,6 +156,7 @@ public final class StorageAgent implements AutoCloseable {
         agent.identity.recordTopology(agent.getTopology());
         agent.awaitsOffer = Topologies.listStorageNodes(agent.getTopology()).size() == 1 && !raft.isDiskCurrent();
         agent.registerMethods(server);
+        raft.setProposalGuard(agent::findStampRefusal);
         CoordinatorMetrics.register(
                 registry,
                 agent::getTopology,
@@ -275,13 +278,31 @@ public final class StorageAgent implements AutoCloseable {
         }
     }
 
-    /** Every node samples the same sources, so all arrive at the same time. */
-    private void synchronizeClock() {
-        List<NodeAddress> sources = Topologies.listStorageNodes(getTopology()).stream()
+    /**
+     * Returns why this node must not stamp a log entry with its time. The survivor of a forced recovery has no other clock
+     * to ask, and a node of release 0.1.0 serves none.
+     */
+    private Optional<String> findStampRefusal(BooleanSupplier isSoleVoter) {
+        boolean mayStamp = clock.isSynchronized()
+                || !Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)
+                || (!clock.isDisputed() && isSoleVoter.getAsBoolean());
+        return mayStamp
+                ? Optional.empty()
+                : Optional.of("no other storage node's clock confirms the time of " + description.getName());
+    }
+
+    /** Every node samples the same sources, so all arrive at the same time. Those may be down while a node starts. */
+    private List<NodeAddress> listClockSources() {
+        List<Node> nodes = Topologies.listStorageNodes(getTopology());
+        return nodes.stream()
                 .sorted(Comparator.comparing(Node::getDead))
-                .limit(MAX_CLOCK_SOURCE_COUNT)
+                .limit(clock.isSynchronized() ? MAX_CLOCK_SOURCE_COUNT : nodes.size())
                 .map(Topologies::getAddress)
                 .toList();
+    }
+
+    private void synchronizeClock() {
+        List<NodeAddress> sources = listClockSources();
         clock.synchronize(sources);
         if (!clocksSampled && !sources.isEmpty()) {
             clocksSampled = true;
@@ -378,6 +399,8 @@ public final class StorageAgent implements AutoCloseable {
         StatusResponse.Builder status = StatusResponse.newBuilder()
                 .setReport(createReport())
                 .addAllFrontends(listLiveFrontends())
+                .setTimeDisputed(
+                        clock.isDisputed() && findStampRefusal(() -> true).isPresent())
                 .addAllWarnings(groupHost.listWarnings());
         findLeaderState()
                 .flatMap(States::findOpenUndo)

@@ -28,7 +28,7 @@ final class AuditEntries {
     static Optional<AuditEntry.Builder> describe(Command command, long id) {
         return switch (command.getKindCase()) {
             case SET_FILTER -> createEntry("filter set", "version " + id);
-            case ADOPT_FILTER ->
+            case ADOPT_FROM_SHARD ->
                 id == 0 ? Optional.empty() : createEntry("filter set", "version " + id + ", recovered from a shard");
             case CREATE_SNAPSHOT -> createEntry("snapshot create", command.getCreateSnapshot());
             case PURGE -> createEntry("mailbox purge", describePurge(id, command.getPurge()));

@@ -3,25 +3,39 @@ package org.mailrewind.coordinator.state;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StoredResult;
 import org.mailrewind.coordinator.proto.StoredResultOrBuilder;
+import org.mailrewind.model.FeatureLevel;
 
 /** Applies one {@link Command}. Deterministic: the time comes from the command. */
 public final class Commands {
     static final int MAX_AUDIT_ENTRY_COUNT = 10_000;
     static final int MAX_STORED_RESULT_COUNT = 2_000;
+
+    /** From feature level 3, a result stays this long even beyond that count, like a shard's reply to an admin request. */
+    static final Duration RESULT_RETENTION = Duration.ofHours(24);
+
+    /** Of one kind of command. Further ones are refused, because dropping a result would let its command apply twice. */
+    static final int MAX_RETAINED_RESULT_COUNT = 100_000;
 
     /** Synchronized nodes' times differ by less. A larger difference is an error, which no result allows for. */
     public static final long MAX_CLOCK_SKEW_MS = 1000;
@@ -51,6 +65,13 @@ public final class Commands {
         CoordinatorState.Builder state = before.toBuilder().setTimeMs(timeMs);
         boolean firstLevel = States.isAtFirstFeatureLevel(before);
         StoredResult.Builder result = StoredResult.newBuilder().setIdempotencyKey(key);
+        // A repeat of an action that goes to the shards adds only an audit entry.
+        if (!key.isEmpty() && !command.hasRecordAction() && States.hasFeatureLevel(before, FeatureLevel.RELEASE_0_3)) {
+            if (isResultLimitReached(before, command, timeMs)) {
+                return new Outcome(before, createResponse(result.setFailure(createLimitFailure())));
+            }
+            result.setTimeMs(timeMs);
+        }
         try {
             result.setId(dispatch(state, command, origin));
             AuditEntries.describe(command, result.getId())
@@ -83,11 +104,63 @@ public final class Commands {
             state.addStoredResults(
                     result.setCommandKind(firstLevel ? 0 : command.getKindCase().getNumber()));
         }
-        if (state.getStoredResultsCount() > MAX_STORED_RESULT_COUNT) {
+        if (state.getStoredResultsCount() > MAX_STORED_RESULT_COUNT
+                && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+            dropExpiredResults(state);
+        } else if (state.getStoredResultsCount() > MAX_STORED_RESULT_COUNT) {
             state.removeStoredResults(
                     findOldestOfLargestGroup(state.getStoredResultsList(), StoredResult::getCommandKind));
         }
         return new Outcome(state.build(), createResponse(result));
+    }
+
+    private static boolean isRetained(StoredResult result, long timeMs) {
+        return result.getTimeMs() != 0 && timeMs - result.getTimeMs() < RESULT_RETENTION.toMillis();
+    }
+
+    private static boolean isResultLimitReached(CoordinatorState state, Command command, long timeMs) {
+        int kind = command.getKindCase().getNumber();
+        return state.getStoredResultsCount() >= MAX_RETAINED_RESULT_COUNT
+                && state.getStoredResultsList().stream()
+                                .filter(result -> result.getCommandKind() == kind && isRetained(result, timeMs))
+                                .count()
+                        >= MAX_RETAINED_RESULT_COUNT;
+    }
+
+    private static Failure createLimitFailure() {
+        return Failure.newBuilder()
+                .setCode(FailureCode.FAILURE_CODE_OVERLOADED)
+                .setMessage("the coordinator has applied " + MAX_RETAINED_RESULT_COUNT + " commands of this kind in "
+                        + RESULT_RETENTION.toHours() + " hours; try again later")
+                .build();
+    }
+
+    /** Drops up to two results per command, so that the list shrinks again after a burst. */
+    private static void dropExpiredResults(CoordinatorState.Builder state) {
+        List<StoredResult> expired = state.getStoredResultsList().stream()
+                .filter(result -> !isRetained(result, state.getTimeMs()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (int count = 0; count < 2 && expired.size() > MAX_STORED_RESULT_COUNT; count++) {
+            StoredResult oldest = expired.remove(findOldestOfLargestGroup(expired, StoredResult::getCommandKind));
+            state.removeStoredResults(state.getStoredResultsList().indexOf(oldest));
+        }
+    }
+
+    /** Throws the refusal that opening {@code undo} at {@code timeMs} would get for its points. */
+    public static void checkRange(CoordinatorState state, OpenUndo undo, long timeMs, long clockSkewMs) {
+        CoordinatorState present =
+                state.toBuilder().setTimeMs(Math.max(timeMs, state.getTimeMs())).build();
+        new RepairValidator(present, undo.getRewindPoint(), clockSkewMs).validate(undo.getRepair());
+    }
+
+    /** Describes an operator's command and its outcome for the node's log, which also gets what the audit log omits. */
+    public static Optional<String> describeOutcome(Command command, CoordinatorResponse response) {
+        Origin origin = command.getOrigin();
+        return AuditEntries.describe(command, response.getId())
+                .map(entry -> origin.getActor() + " from " + origin.getClientAddress() + ": " + entry.getAction() + " "
+                        + (response.hasFailure()
+                                ? "was refused: " + response.getFailure().getMessage()
+                                : entry.getDetail()));
     }
 
     /** Chooses what to evict from a full list, so that a flood of one kind of item displaces only its own kind. */
@@ -130,10 +203,12 @@ public final class Commands {
             case WITHDRAW_ACTION -> AuditEntries.withdraw(state, command.getWithdrawAction());
 
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
-            case ADOPT_FILTER -> {
-                if (command.getAdoptFilter().getVersion()
+            case ADOPT_FROM_SHARD -> {
+                CatchUpStatus shard = command.getAdoptFromShard();
+                shard.getUndosList().forEach(new LostUndos(state, origin)::adoptDirective);
+                if (shard.getLaterFilter().getVersion()
                         > States.getActiveFilter(state).getVersion()) {
-                    id = catalog.addFilter(command.getAdoptFilter(), 0);
+                    id = catalog.addFilter(shard.getLaterFilter(), 0);
                     undos.supersedeRepairFilter(id);
                 }
             }

@@ -43,30 +43,34 @@ public final class LostDirectives {
                                 .clearVerification()
                                 .setSequence(sequence)
                                 .build(),
+                        shardSequence,
                         steps);
             }
         }
         return steps;
     }
 
-    private static void addSteps(CoordinatorState state, Undo undo, List<Step> steps) {
+    private static void addSteps(CoordinatorState state, Undo undo, long shardSequence, List<Step> steps) {
         boolean isCommitted = undo.getState() == UndoState.UNDO_STATE_COMMITTED;
         if (isCommitted || undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
-            // A commit applies the repair of the shard's last replay.
-            Undo replayed = undo.toBuilder()
-                    .setState(UndoState.UNDO_STATE_REPLAYED)
-                    .setSequence(undo.getSequence() - 1)
-                    .setPaused(false)
-                    .build();
-            UndoDirective replay = UndoDirectives.create(replayed, state).toBuilder()
-                    .setActiveFilter(findFilterBeforeCommit(state, undo))
-                    .build();
-            steps.add(new Step(replay, true));
+            steps.add(new Step(createReplay(state, undo), undo.getSequence() - 1 > shardSequence));
         }
         // The coordinator takes these two states as finished on every shard.
         boolean isAwaited = isCommitted || undo.getState() == UndoState.UNDO_STATE_REPLAYED;
         UndoDirective.Builder present = UndoDirectives.create(undo, state).toBuilder();
         steps.add(new Step(present.setPaused(present.getPaused() && !isAwaited).build(), isAwaited));
+    }
+
+    /** Returns the directive that must precede the commit of {@code undo}, which applies a shard's last replay. */
+    public static UndoDirective createReplay(CoordinatorState state, Undo undo) {
+        Undo replayed = undo.toBuilder()
+                .setState(UndoState.UNDO_STATE_REPLAYED)
+                .setSequence(undo.getSequence() - 1)
+                .setPaused(false)
+                .build();
+        return UndoDirectives.create(replayed, state).toBuilder()
+                .setActiveFilter(findFilterBeforeCommit(state, undo))
+                .build();
     }
 
     /** Returns the last filter that a repair's filter replaces. Mail that later ones have filtered keeps its verdict. */

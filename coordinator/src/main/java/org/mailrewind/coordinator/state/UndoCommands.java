@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.state;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.mailrewind.model.WordingLayers;
 final class UndoCommands {
     static final int MAX_UNDO_COUNT = 1_000;
     static final int MAX_SKIPPED_ADDRESS_COUNT = 1_000;
+
+    /** An undo that opens this soon after an operator's abort takes the aborted one's place. */
+    private static final Duration REPLACEMENT_PERIOD = Duration.ofHours(1);
 
     private final CoordinatorState.Builder state;
     private final Catalog catalog;
@@ -75,7 +79,8 @@ final class UndoCommands {
     long change(ChangeUndo request) {
         Undo target = getTarget(request);
         if (request.getAction() == UndoAction.UNDO_ACTION_COMMIT) {
-            checkReviewed(target, request.getRepairRevision());
+            checkReviewed(target, request);
+            checkActiveFilter(target, request);
             if (hasOutdatedReplay(target)) {
                 throw Refusals.createConflict("undo " + Names.formatUndo(target.getId())
                         + " was replayed under the undo rules of an earlier release, which can lose mail. Nothing was"
@@ -125,10 +130,14 @@ final class UndoCommands {
     }
 
     /** Refuses to commit a repair that another operator may have set since the sender's review. */
-    private void checkReviewed(Undo undo, long reviewedRevision) {
+    private void checkReviewed(Undo undo, ChangeUndo request) {
+        long reviewedRevision = request.getRepairRevision();
         Origin author = undo.getRepairOrigin();
         boolean sentByAuthor = author.getActor().equals(origin.getActor())
-                && author.getClientAddress().equals(origin.getClientAddress());
+                && author.getClientAddress().equals(origin.getClientAddress())
+                && (!mayReplaceReviewedRepair(undo, request)
+                        || (!origin.getClientSession().isEmpty()
+                                && origin.getClientSession().equals(author.getClientSession())));
         boolean reviewed = reviewedRevision == 0
                 ? sentByAuthor || undo.getState() != UndoState.UNDO_STATE_REPLAYED
                 : reviewedRevision == undo.getRepairRevision();
@@ -138,6 +147,28 @@ final class UndoCommands {
                     + author.getClientAddress() + " at " + Names.formatTime(author.getTimeMs())
                     + ". Nothing was committed; review `undo report`, then run `undo commit --revision "
                     + undo.getRepairRevision() + "`");
+        }
+    }
+
+    /** Returns whether a sender that shares the author's token and address may mean an earlier repair. */
+    private boolean mayReplaceReviewedRepair(Undo undo, ChangeUndo request) {
+        Undo previous =
+                state.getUndosCount() < 2 ? Undo.getDefaultInstance() : state.getUndos(state.getUndosCount() - 2);
+        boolean followsAbort = previous.getState() == UndoState.UNDO_STATE_ABORTED
+                && previous.getError().isEmpty()
+                && undo.getOrigin().getTimeMs() - previous.getFinishedMs() < REPLACEMENT_PERIOD.toMillis();
+        return States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                && (undo.getRepairReplaced() || (followsAbort && request.getUndo() == 0));
+    }
+
+    /** A filter change ends the range of the repair's filter without a new revision. */
+    private void checkActiveFilter(Undo undo, ChangeUndo request) {
+        long activeVersion = States.getActiveFilter(state).getVersion();
+        if (undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                && request.hasActiveFilterVersion()
+                && request.getActiveFilterVersion() != activeVersion) {
+            throw Refusals.createConflict("Nothing was committed: another filter has become active, version "
+                    + activeVersion + ". Check the repair, and commit again.");
         }
     }
 
@@ -233,6 +264,11 @@ final class UndoCommands {
         switch (action) {
             case UNDO_ACTION_REPAIR -> {
                 new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
+                if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                        && !undo.getRepair().equals(Repair.getDefaultInstance())
+                        && !undo.getRepair().equals(repair)) {
+                    undo.setRepairReplaced(true);
+                }
                 setRepair(undo, repair, undo.getRepairRevision());
                 includeOversizedMailboxes(undo);
                 undo.setRepairRevised(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3));

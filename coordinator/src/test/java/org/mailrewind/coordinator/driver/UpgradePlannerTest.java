@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ class UpgradePlannerTest {
 
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long reportedEpoch;
+    private long silenceMs;
 
     @BeforeEach
     void createClusterAtFirstLevel() {
@@ -77,6 +79,33 @@ class UpgradePlannerTest {
         assertThat(planStep()).isEmpty();
 
         applyCommand(Command.newBuilder().setRemoveNode("frontend"));
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+    }
+
+    @Test
+    void absentFrontendIsNotAwaited() {
+        levels.remove("frontend");
+        silenceMs = UpgradePlanner.FRONTEND_ABSENCE_TIMEOUT.toMillis();
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+    }
+
+    @Test
+    void absentStorageNodeIsAwaitedOnlyIfAGroupNeedsIt() {
+        List<NodeDescription> nodes = Stream.of("storage", "second", "third")
+                .map(name -> NodeDescription.newBuilder()
+                        .setName(name)
+                        .setRpcAddress(name + ":1")
+                        .build())
+                .toList();
+        state = CoordinatorState.getDefaultInstance();
+        applyCommand(Command.newBuilder()
+                .setBootstrap(InitialTopology.create(nodes, 1).toBuilder().clearFeatureLevel()));
+        silenceMs = UpgradePlanner.STORAGE_ABSENCE_TIMEOUT.toMillis();
+        assertThat(planStep()).isEmpty();
+
+        levels.put("second", LATEST_NUMBER);
         runSteps();
         assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
     }
@@ -130,7 +159,8 @@ class UpgradePlannerTest {
                         .map(level -> NodeReport.newBuilder()
                                 .setEpoch(reportedEpoch)
                                 .setSupportedFeatureLevel(level)
-                                .build()));
+                                .build()),
+                node -> levels.containsKey(node.getDescription().getName()) ? 0 : silenceMs);
     }
 
     private Optional<Command.Builder> planStepAfterHeartbeats() {

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
@@ -624,6 +625,88 @@ class CommandsTest {
         submit(createChange(UNDO_ACTION_ABORT));
         recordQuotaChanges(Commands.MAX_STORED_RESULT_COUNT);
         return send(opening);
+    }
+
+    @Test
+    void idempotencyKeyOutlastsAnyNumberOfCommandsForADay() {
+        bootstrapCluster();
+        Command.Builder first = Command.newBuilder().setIdempotencyKey("first").setSetFilter("discard;");
+        long version = submit(first);
+        for (int index = 0; index <= Commands.MAX_STORED_RESULT_COUNT; index++) {
+            submit(Command.newBuilder().setIdempotencyKey("later " + index).setSetFilter("keep;"));
+        }
+        assertThat(submit(first)).isEqualTo(version);
+
+        timeMs += Commands.RESULT_RETENTION.toMillis();
+        submit(Command.newBuilder().setIdempotencyKey("next day").setSetFilter("keep;"));
+        assertThat(state.getStoredResultsCount()).isEqualTo(Commands.MAX_STORED_RESULT_COUNT + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, '', ''", "false, a, b", "false, a, ''", "true, '', ''", "true, a, b"})
+    void commitWithoutRevisionOfAReplacingRepairNeedsItsAuthorsSession(boolean aborts, String author, String sender) {
+        bootstrapCluster();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        Repair other = Repair.newBuilder().setFilterSource("discard;").build();
+        Command.Builder replacement = createOpening(UNDO_GOAL_MANUAL, START, other);
+        if (aborts) {
+            submit(createChange(UNDO_ACTION_ABORT));
+        } else {
+            replacement.setChangeUndo(ChangeUndo.newBuilder().setRepair(other));
+        }
+        submit(replacement.setOrigin(Origin.newBuilder().setClientSession(author)));
+        submit(createChange(UndoAction.UNDO_ACTION_REPLAY));
+        endAllSteps();
+
+        Command.Builder commit = createCommit(0).setOrigin(Origin.newBuilder().setClientSession(sender));
+        assertThat(send(commit).getFailure().getMessage()).contains("Nothing was committed");
+        submit(
+                author.isEmpty()
+                        ? createCommit(getUndo().getRepairRevision())
+                        : commit.setOrigin(Origin.newBuilder().setClientSession(author)));
+    }
+
+    @Test
+    void commitIsRefusedIfAnotherFilterHasBecomeActive() {
+        bootstrapCluster();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        long version = submit(Command.newBuilder().setSetFilter("discard;"));
+        endAllSteps();
+        Command.Builder commit = createCommit(getUndo().getRepairRevision());
+        commit.getChangeUndoBuilder().setActiveFilterVersion(version - 1);
+        assertThat(send(commit).getFailure().getMessage()).contains("another filter has become active");
+        commit.getChangeUndoBuilder().setActiveFilterVersion(version);
+        submit(commit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, REPLAY, rewound",
+        "1, ABORT, aborted",
+        "1, COMMIT, committing",
+        "2, REPLAY, aborted aborted",
+        "2, COMMIT, aborted committing"
+    })
+    void recoveredCoordinatorAdoptsTheLaterStepOfAShard(long id, String step, String expectedStates) {
+        bootstrapCluster();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        UndoDirective lost = UndoDirective.newBuilder()
+                .setUndo(id)
+                .setSequence(timeMs + 1_000_000)
+                .setStep(UndoStep.valueOf("UNDO_STEP_" + step))
+                .setRepair(Repair.newBuilder().setFilterSource("stop;"))
+                .build();
+        submit(Command.newBuilder().setAdoptFromShard(CatchUpStatus.newBuilder().addUndos(lost)));
+
+        assertThat(state.getUndosList().stream().map(undo -> Names.formatState(undo.getState())))
+                .containsExactly(expectedStates.split(" "));
+        assertThat(getUndo().getStepPending()).isTrue();
+        assertThat(createDirective().getSequence()).isGreaterThan(lost.getSequence());
+        assertThat(LostUndos.isLost(state, lost)).isFalse();
+        if (step.equals("COMMIT")) {
+            assertThat(createDirective().getRepair()).isEqualTo(lost.getRepair());
+        }
     }
 
     @Test

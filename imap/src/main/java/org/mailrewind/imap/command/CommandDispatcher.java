@@ -101,8 +101,7 @@ public final class CommandDispatcher {
     private static ImapException checkLoginAfterFailure(Session session, ImapException failure) {
         try {
             if (session.isAuthenticated() && failure.getStatus() != ImapException.Status.BYE) {
-                session.getMailbox().checkLoginBeforeCommand();
-                session.getMailbox().checkLoginAfterCommand();
+                session.getMailbox().checkLoginAfterFailure();
             }
             return failure;
         } catch (ImapException revocation) {

@@ -21,9 +21,6 @@ import org.mailrewind.model.Address;
  * enforces that on every request, by the login epoch.
  */
 public final class Login {
-    /** Bounds the delay that an unreachable shard adds to a command, which may then wait for that shard itself. */
-    private static final Duration UNENFORCED_CHECK_TIMEOUT = Duration.ofMillis(200);
-
     private final MailboxClient client;
     private final String address;
     private final String passwordHash;
@@ -68,25 +65,35 @@ public final class Login {
         return epoch;
     }
 
-    /** Call it before a command. While the shard enforces no epoch, it throws a BYE if the hash has changed. */
+    /**
+     * Call it before a command. While the shard enforces no epoch, it throws a BYE if the hash has changed, and fails like
+     * any request if the shard does not answer.
+     */
     void checkUnlessEnforced() {
         if (epoch == 0) {
-            checkNotRevoked(UNENFORCED_CHECK_TIMEOUT);
+            compareAccount(MailboxAccess.awaitResult(readAccount(client, address)));
+            throwIfRevoked();
         }
     }
 
     /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
     void checkNotRevoked(Duration timeout) {
         MailboxAccess.awaitResult(readAccount(client, address)
-                .thenAccept(account -> {
-                    if (!account.getPasswordHash().equals(passwordHash)) {
-                        revoked = true;
-                    } else if (epoch == 0 && !revoked) {
-                        epoch = account.getLoginEpoch();
-                    }
-                })
+                .thenAccept(this::compareAccount)
                 .exceptionally(_ -> null)
                 .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+        throwIfRevoked();
+    }
+
+    private void compareAccount(Account account) {
+        if (!account.getPasswordHash().equals(passwordHash)) {
+            revoked = true;
+        } else if (epoch == 0 && !revoked) {
+            epoch = account.getLoginEpoch();
+        }
+    }
+
+    private void throwIfRevoked() {
         if (revoked) {
             throw createRevokedError();
         }

@@ -2,6 +2,7 @@ package org.mailrewind.imap.session;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
  * client supplies can reach another mailbox, and it tracks whether the current command may have changed anything.
  */
 public final class MailboxAccess {
+    /** Bounds the delay that an unreachable shard adds to a refusal. */
+    private static final Duration UNENFORCED_CHECK_TIMEOUT = Duration.ofMillis(200);
+
     private static final Logger LOG = LoggerFactory.getLogger(MailboxAccess.class);
     /** Keeps a request far below the size limit of a log entry. A shard handles fewer ranges in one write. */
     private static final int MAX_RANGES_PER_REQUEST = 4096;
@@ -76,6 +80,15 @@ public final class MailboxAccess {
     /** Throws a BYE if the login has been revoked and the shard would not refuse the command's requests for that. */
     public void checkLoginBeforeCommand() {
         login.checkUnlessEnforced();
+    }
+
+    /** Like {@link #checkLoginAfterCommand}, also for a command that failed before its first check. */
+    public void checkLoginAfterFailure() {
+        if (login.getEpoch() == 0) {
+            login.checkNotRevoked(UNENFORCED_CHECK_TIMEOUT);
+        } else {
+            checkLoginAfterCommand();
+        }
     }
 
     /** Throws a BYE if the login has been revoked and the command has sent no request that the shard could refuse. */

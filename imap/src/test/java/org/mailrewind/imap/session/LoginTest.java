@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,5 +34,16 @@ class LoginTest {
         account.setLoginEpoch(3);
         login.checkUnlessEnforced();
         assertThat(login.getEpoch()).isEqualTo(3);
+    }
+
+    @Test
+    void slowShardDoesNotLetARevokedSessionRunACommand() {
+        Executor delayed = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
+        Login slow = Login.readCurrent(
+                _ -> CompletableFuture.supplyAsync(
+                        () -> MailboxResponse.newBuilder().setAccount(account).build(), delayed),
+                new Address(account.getAddress()));
+        account.setPasswordHash("new");
+        assertThatThrownBy(slow::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
     }
 }

@@ -19,6 +19,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.mailrewind.raft.RaftGroup;
@@ -48,6 +50,7 @@ public final class JRaftNode implements RaftNode {
     }
 
     private final NodeContext context;
+    private volatile Function<BooleanSupplier, Optional<String>> proposalGuard = _ -> Optional.empty();
     private final Path groupsDirectory;
     private final WriteAheadLog log;
     private final Map<String, ReplicaSupervisor<?, ?>> replicas = new ConcurrentHashMap<>();
@@ -220,7 +223,7 @@ public final class JRaftNode implements RaftNode {
             throw new IllegalStateException("group " + groupId + " is already running, or the node is closed");
         }
         runToCompletion(List.of(supervisor::restart));
-        return new Replica<>(context, groupId, supervisor);
+        return new Replica<>(context, groupId, supervisor, isSoleVoter -> proposalGuard.apply(isSoleVoter));
     }
 
     @Override
@@ -307,6 +310,11 @@ public final class JRaftNode implements RaftNode {
     @Override
     public boolean lacksDownloadSpace() {
         return context.downloadLimiter().lacksSpace();
+    }
+
+    @Override
+    public void setProposalGuard(Function<BooleanSupplier, Optional<String>> guard) {
+        proposalGuard = guard;
     }
 
     @Override

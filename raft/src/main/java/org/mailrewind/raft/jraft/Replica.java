@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.GroupStatus;
@@ -24,8 +25,14 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     private final NodeContext context;
     private final String groupId;
     private final ReplicaSupervisor<A, R> supervisor;
+    private final Function<BooleanSupplier, Optional<String>> proposalGuard;
 
-    Replica(NodeContext context, String groupId, ReplicaSupervisor<A, R> supervisor) {
+    Replica(
+            NodeContext context,
+            String groupId,
+            ReplicaSupervisor<A, R> supervisor,
+            Function<BooleanSupplier, Optional<String>> proposalGuard) {
+        this.proposalGuard = proposalGuard;
         this.context = context;
         this.groupId = groupId;
         this.supervisor = supervisor;
@@ -66,7 +73,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
             throw new IllegalArgumentException(
                     "a command must have 1 to " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
         }
-        return runIfInService(running -> running.propose(command, attachment, maxPressure));
+        Optional<String> refusal =
+                proposalGuard.apply(() -> getStatus().voters().size() == 1);
+        return refusal.isPresent() && isLeader()
+                ? CompletableFuture.failedFuture(new RaftException(Reason.OVERLOADED, refusal.get()))
+                : runIfInService(running -> running.propose(command, attachment, maxPressure));
     }
 
     @Override

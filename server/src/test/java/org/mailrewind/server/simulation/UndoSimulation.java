@@ -33,6 +33,7 @@ import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
@@ -299,7 +300,9 @@ final class UndoSimulation implements AutoCloseable {
     }
 
     private void changeUndo(ChangeUndo.Builder change) {
-        submit(Command.newBuilder().setChangeUndo(change));
+        submit(Command.newBuilder()
+                .setChangeUndo(change)
+                .setOrigin(Origin.newBuilder().setClientSession("operator")));
     }
 
     private void waitUntilUndoIs(UndoState expected) {

@@ -19,6 +19,7 @@ import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.rescan.ShardRescan;
 import org.mailrewind.shard.undo.rescan.SpamScanner;
+import org.mailrewind.shard.undo.state.DirectiveApplier;
 import org.mailrewind.shard.undo.state.LoggedProgress;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -84,10 +85,12 @@ public final class UndoLeader {
     }
 
     private CompletableFuture<?> logIfNewer(UndoDirective directive, UndoState state) {
-        return directive.getSequence() <= state.getSequence()
-                ? CompletableFuture.completedFuture(null)
-                : shard.propose(
-                        UndoCommand.newBuilder().setDirective(directive).build().toByteString());
+        if (directive.getSequence() <= state.getSequence()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        DirectiveApplier.checkRepairReplayed(directive, state);
+        return shard.propose(
+                UndoCommand.newBuilder().setDirective(directive).build().toByteString());
     }
 
     private CompletableFuture<Void> waitForJob(int waitMs) {

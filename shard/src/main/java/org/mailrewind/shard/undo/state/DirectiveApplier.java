@@ -50,6 +50,20 @@ public final class DirectiveApplier {
         }
     }
 
+    /** Refuses to commit another repair than the directive's, which a recovery of either side can leave replayed. */
+    public static void checkRepairReplayed(UndoDirective directive, UndoState current) {
+        Repair.Builder expected = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
+        if (current.getRepair().getStartsLate()) {
+            expected.clearRevertedUndos();
+        }
+        if (directive.getStep() == UNDO_STEP_COMMIT
+                && current.getStep() == UNDO_STEP_REPLAY
+                && (RescanRows.isPending(current)
+                        || !expected.build().equals(current.getRepair().getRepair()))) {
+            throw refuse(directive.getUndo(), "has not been replayed with its present repair");
+        }
+    }
+
     /** Each shard has its own retention budget, so one that an undo does not concern must not shorten its window. */
     private static boolean isOutOfScope(UndoScope scope, ShardReader reader) {
         return reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
@@ -170,6 +184,9 @@ public final class DirectiveApplier {
         ResolvedRepair.Builder resolved = current.getRepair().toBuilder();
         if (!isOpen) {
             resolved.clear().setUndo(directive.getUndo());
+            if (reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                resolved.setRewindPoint(directive.getRewindPoint());
+            }
         }
         if (startsNow) {
             resolved.setStartsLate(true).setRewindPosition(reader.getPosition());

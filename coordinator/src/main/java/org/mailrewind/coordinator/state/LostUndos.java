@@ -1,0 +1,125 @@
+package org.mailrewind.coordinator.state;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoGoal;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/**
+ * Takes over the undo steps that a shard has and a recovery has dropped from the coordinator's log. A commit that has
+ * begun on any shard is finished on all. An undo before its commit returns to the operator.
+ */
+public record LostUndos(CoordinatorState.Builder state, Origin origin) {
+    private static final String LOSS = "a recovery of the coordinator has lost the last steps of this undo";
+
+    /** Returns whether {@code state} lacks what an element of {@code CatchUpStatus.undos} shows. */
+    public static boolean isLost(CoordinatorStateOrBuilder state, UndoDirective directive) {
+        if (directive.getSequence() > getLastSequence(state)) {
+            return true;
+        }
+        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT) {
+            return false;
+        }
+        // A full list drops its oldest undos.
+        return States.findUndo(state, directive.getUndo())
+                .map(undo -> undo.getState() != UndoState.UNDO_STATE_COMMITTED
+                        && (undo.getState() != UndoState.UNDO_STATE_COMMITTING || directive.getSequence() == 0))
+                .orElseGet(() -> state.getUndosCount() < UndoCommands.MAX_UNDO_COUNT
+                        || directive.getUndo() > state.getUndos(0).getId());
+    }
+
+    private static long getLastSequence(CoordinatorStateOrBuilder state) {
+        return state.getUndosList().stream().mapToLong(Undo::getSequence).max().orElse(0);
+    }
+
+    void adoptDirective(UndoDirective directive) {
+        if (!isLost(state, directive)) {
+            return;
+        }
+        Optional<Undo> known = States.findUndo(state, directive.getUndo());
+        Undo.Builder undo = known.map(Undo::toBuilder).orElseGet(() -> createUndo(directive));
+        // The gap leaves a number for the replay that a shard may need before the commit.
+        long sequence = Math.max(Math.max(getLastSequence(state), directive.getSequence()) + 2, origin.getTimeMs());
+        undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).setPaused(false).clearError().setStepStartedMs(origin.getTimeMs());
+        if (directive.getStep() == UndoStep.UNDO_STEP_COMMIT) {
+            adoptCommit(undo, directive);
+        } else if (directive.getStep() == UndoStep.UNDO_STEP_VERIFY
+                || undo.getState() == UndoState.UNDO_STATE_COMMITTED) {
+            undo.setStepPending(false).clearVerification();
+        } else if (known.isEmpty() || directive.getStep() == UndoStep.UNDO_STEP_ABORT) {
+            abort(undo).setStepPending(true);
+        } else if (UndoTransitions.isRevisable(undo.getState())) {
+            undo.setState(UndoState.UNDO_STATE_REWOUND)
+                    .setStepPending(true)
+                    .setRepairRevised(true)
+                    .clearSummary()
+                    .setError(LOSS
+                            + ", which may include a change of its repair; check the repair, then run `undo replay`");
+        }
+        // A finished commit keeps its place before the directives that a shard has got since.
+        if (directive.getSequence() != 0) {
+            undo.setSequence(sequence);
+        }
+        replaceUndo(undo.build());
+    }
+
+    private Undo.Builder createUndo(UndoDirective directive) {
+        Origin recovery = origin.toBuilder().setActor("recovery").build();
+        return Undo.newBuilder()
+                .setId(directive.getUndo())
+                .setOrigin(recovery)
+                .setRepairOrigin(recovery)
+                .setRepairRevision(States.findLatestUndo(state)
+                                .map(Undo::getRepairRevision)
+                                .orElse(0L)
+                        + 1)
+                .setRewindPoint(directive.getRewindPoint())
+                .setScope(directive.getScope())
+                .setRepair(directive.getRepair());
+    }
+
+    private void adoptCommit(Undo.Builder undo, UndoDirective directive) {
+        if (undo.getCommitStartedMs() == 0) {
+            // The shard's points are widened already.
+            undo.setRepair(directive.getRepair()).clearClockSkewMs().setCommitStartedMs(origin.getTimeMs());
+        }
+        if (directive.getSequence() == 0) {
+            undo.setState(UndoState.UNDO_STATE_COMMITTED).setStepPending(false).setFinishedMs(origin.getTimeMs());
+        } else if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+            undo.setState(UndoState.UNDO_STATE_COMMITTING)
+                    .setStepPending(true)
+                    .clearFinishedMs()
+                    .clearSkippedAddresses()
+                    .addAllSkippedAddresses(directive.getSkippedAddressesList());
+        }
+    }
+
+    private Undo.Builder abort(Undo.Builder undo) {
+        return undo.setState(UndoState.UNDO_STATE_ABORTED)
+                .setFinishedMs(origin.getTimeMs())
+                .setError(LOSS);
+    }
+
+    /** One undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. */
+    private void replaceUndo(Undo adopted) {
+        Stream<Undo> others = state.getUndosList().stream()
+                .filter(undo -> undo.getId() != adopted.getId())
+                .map(undo -> UndoTransitions.isRevisable(undo.getState())
+                                && (undo.getId() < adopted.getId() || adopted.getStepPending())
+                        ? abort(undo.toBuilder()).setStepPending(false).build()
+                        : undo);
+        List<Undo> undos = Stream.concat(others, Stream.of(adopted))
+                .sorted(Comparator.comparingLong(Undo::getId))
+                .toList();
+        state.clearUndos()
+                .addAllUndos(undos.subList(Math.max(0, undos.size() - UndoCommands.MAX_UNDO_COUNT), undos.size()));
+    }
+}
