@@ -13,7 +13,8 @@ A shard that was recovered into a paused commit refused every later undo.
 - A recovered shard [gets its lost steps again](bug-W9-L6-recovery-reuses-identifiers.md) before any other.
 - At any feature level, a leader refuses to log a commit whose repair it has not replayed, and the coordinator then sends that replay (`UndoTask`).
 - A recovered coordinator takes over the shards' later steps (`LostUndos`): it finishes a commit that any shard has begun, and returns an
-  undo before its commit to the operator. Shards store the rewind point for that.
+  undo before its commit to the operator. Shards store the rewind point for that. It also lists their snapshots again, because a
+  second snapshot with such a name would keep the first one's position.
 
 **Limits.** The coordinator cannot tell which filter an adopted commit activated, so a revert of that undo does not bring the earlier filter back. Lost notice
 wording is not restored.

@@ -39,6 +39,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         replaced_revision = replay_repair(cluster, "discard;")
         time.sleep(1)
         cluster.kill_nodes(3)
+        cluster.run_command("snapshot", "create", "lost")
         replay_repair(cluster, "keep;")
         if arguments.scenario == "committed":
             cluster.run_command("undo", "commit")
@@ -51,6 +52,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         for group, number in (("0", 1), ("coordinator", 1 if arguments.control else 3)):
             cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", f"storage{number}")
         time.sleep(5)
+        if cluster.run_command("snapshot", "create", "lost", check=False)[0] == 0:
+            return "the name of a snapshot that the shard has was accepted again"
         states = [undo["state"] for undo in cluster.run_command("undo", "list")[1]["undos"]]
         log_progress(f"the undos are {states}: {cluster.run_command('undo', 'status')[1].get('error')}")
         if arguments.scenario == "committed" and states != ["committed", "aborted"]:
@@ -63,6 +66,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             return "the email is not in INBOX"
         cluster.run_command("undo", "verify")
         cluster.run_command("undo", "run", "--yes", "--to", "filter:1", "--revert-undo", "u1")
+        cluster.run_command("undo", "run", "--yes", "--to", "snapshot:lost")
         return "the revert left the email in INBOX" if "invoice" in cluster.read_inbox(ADDRESS).values() else None
 
 

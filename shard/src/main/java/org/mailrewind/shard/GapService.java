@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +42,8 @@ final class GapService {
 
     /** Mail must flow without a coordinator, so deliveries wait only this long for its active filter. */
     private static final Duration FILTER_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int MAX_REPORTED_SNAPSHOT_COUNT = 1_000;
 
     private final ShardReplica replica;
     private final WorkerPool pool;
@@ -175,6 +179,7 @@ final class GapService {
                     .setSequence(last.getSequence())
                     .addAllSkippedAddresses(last.getSkippedAddressesList()));
         }
+        addOmittedSnapshots(state, request, status);
         long version = state.getFilterVersion();
         if (version > request.getActiveFilter().getVersion()) {
             status.setLaterFilter(
@@ -213,5 +218,21 @@ final class GapService {
                 .setRewindPoint(repair.getRewindPoint())
                 .setScope(repair.getScope())
                 .setRepair(bounded);
+    }
+
+    /** A coordinator that has lost a snapshot would accept its name again, which keeps its old position here. */
+    private static void addOmittedSnapshots(ShardReader state, CatchUp request, CatchUpStatus.Builder status) {
+        Map<String, Long> positions = state.listSnapshotPositions();
+        long oldestPosition = request.getSnapshotsList().stream()
+                .map(positions::remove)
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(0L);
+        positions.entrySet().stream()
+                .filter(snapshot -> snapshot.getValue() >= Math.max(oldestPosition, state.getHorizonPosition()))
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(MAX_REPORTED_SNAPSHOT_COUNT)
+                .forEach(snapshot ->
+                        status.putSnapshotTimesMs(snapshot.getKey(), state.findTimeAfter(snapshot.getValue())));
     }
 }

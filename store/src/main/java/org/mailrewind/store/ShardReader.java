@@ -8,7 +8,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -143,6 +145,19 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public OptionalLong findSnapshotPosition(String name) {
         byte[] value = rows.get(META, getSnapshotKey(name));
         return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
+    }
+
+    /** Returns the position of each snapshot, by name. */
+    public Map<String, Long> listSnapshotPositions() {
+        Map<String, Long> positions = new HashMap<>();
+        try (Cursor cursor = rows.scanPrefix(META, Keys.start(Keys.SNAPSHOT).build())) {
+            while (cursor.next()) {
+                positions.put(
+                        new String(new Decoder(cursor.getKey(), 1).readRemaining(), UTF_8),
+                        new Decoder(cursor.getValue()).readVarint());
+            }
+        }
+        return positions;
     }
 
     /** Returns the position of the last verb before {@code timeMs}, which must not precede the horizon. */

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes one shard and the coordinator agree again after either may have lost entries. The shard gets the active filter,
- * the snapshots and the undo steps that it lacks, and the coordinator adopts a filter and undo steps that only the shard has.
+ * the snapshots and the undo steps that it lacks, and the coordinator adopts what only the shard has.
  */
 final class CatchUpTask implements ShardTask {
     private static final Logger LOG = LoggerFactory.getLogger(CatchUpTask.class);
@@ -130,7 +130,8 @@ final class CatchUpTask implements ShardTask {
         lastStatus.getUndosList().stream()
                 .filter(directive -> LostUndos.isLost(state, directive))
                 .forEach(lost::addUndos);
-        return lost.hasLaterFilter() || lost.getUndosCount() > 0
+        state.getSnapshotsList().forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
+        return lost.getSnapshotTimesMsCount() > 0 || lost.hasLaterFilter() || lost.getUndosCount() > 0
                 ? Command.newBuilder().setAdoptFromShard(lost)
                 : null;
     }

@@ -74,6 +74,15 @@ final class Catalog {
         }
     }
 
+    /** Lists a snapshot that a shard has, and that a recovery has dropped from this log. */
+    void adoptSnapshot(String name, long timeMs) {
+        if (States.findSnapshot(state, name).isEmpty() && state.getSnapshotsCount() < MAX_SNAPSHOT_COUNT) {
+            state.addSnapshots(Snapshot.newBuilder()
+                    .setName(name)
+                    .setOrigin(origin.toBuilder().setActor("recovery").setTimeMs(timeMs)));
+        }
+    }
+
     void completeSnapshot(String name) {
         for (int index = 0; index < state.getSnapshotsCount(); index++) {
             Snapshot snapshot = state.getSnapshots(index);

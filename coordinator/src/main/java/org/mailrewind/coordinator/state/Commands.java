@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.mailrewind.client.RefusedException;
@@ -205,6 +206,7 @@ public final class Commands {
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
             case ADOPT_FROM_SHARD -> {
                 CatchUpStatus shard = command.getAdoptFromShard();
+                new TreeMap<>(shard.getSnapshotTimesMsMap()).forEach(catalog::adoptSnapshot);
                 shard.getUndosList().forEach(new LostUndos(state, origin)::adoptDirective);
                 if (shard.getLaterFilter().getVersion()
                         > States.getActiveFilter(state).getVersion()) {

@@ -710,6 +710,13 @@ class CommandsTest {
     }
 
     @Test
+    void snapshotThatOnlyAShardHasKeepsItsName() {
+        bootstrapCluster();
+        submit(Command.newBuilder().setAdoptFromShard(CatchUpStatus.newBuilder().putSnapshotTimesMs("lost", 5_000)));
+        assertThat(getRefusal(Command.newBuilder().setCreateSnapshot("lost"))).contains("already created");
+    }
+
+    @Test
     void frequentActionDisplacesOnlyItsOwnAuditEntries() {
         bootstrapCluster();
         submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));
