@@ -12,4 +12,5 @@ access level had got its own permits (`RouterTest`).
 
 **Cost.** A client that half-closes, as `nc` does, gets a 503 for a query that takes over a second.
 
-**Test.** `HttpConnectionTest`. Its first case failed with the interrupts disabled.
+**Test.** `HttpConnectionTest`. Its first case failed with the interrupts disabled. It passed before the fix was whole: the wait for the
+coordinator ignored interrupts, which `abandoned_admin_requests_hold_permits.py` showed. That script now exits with 0.

@@ -6,6 +6,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +53,8 @@ public final class CoordinatorClient {
         long deadline = System.nanoTime() + timeout.toNanos();
         Duration attemptTimeout = ATTEMPT_TIMEOUT.plusMillis(request.getQuery().getWaitMs());
         do {
-            Optional<CoordinatorResponse> response = send(NodeMethods.COORDINATOR, request, attemptTimeout);
+            Optional<CoordinatorResponse> response =
+                    awaitInterruptibly(send(NodeMethods.COORDINATOR, request, attemptTimeout));
             if (response.isPresent()) {
                 Failure failure = response.get().getFailure();
                 if (!response.get().hasFailure()) {
@@ -69,19 +73,31 @@ public final class CoordinatorClient {
 
     /** Makes one attempt, and returns nothing if the node did not answer. */
     Optional<HeartbeatResponse> sendHeartbeat(NodeReport report) {
-        Optional<HeartbeatResponse> response = send(NodeMethods.HEARTBEAT, report, NodeMethods.PROBE_TIMEOUT);
+        Optional<HeartbeatResponse> response =
+                send(NodeMethods.HEARTBEAT, report, NodeMethods.PROBE_TIMEOUT).join();
         response.filter(answer -> !answer.getFromLeader()).ifPresent(answer -> followHint(answer.getLeader()));
         return response;
     }
 
-    private <Q extends MessageLite, R extends MessageLite> Optional<R> send(
+    /** The future completes with nothing if the node does not answer. */
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Optional<R>> send(
             RpcMethod<Q, R> method, Q request, Duration timeout) {
-        Optional<NodeAddress> target = Optional.ofNullable(presumedLeader).or(this::chooseNextReplica);
-        Optional<R> response = target.flatMap(address -> rpc.call(address, method, request, timeout)
-                .handle((answer, _) -> Optional.ofNullable(answer))
-                .join());
-        presumedLeader = response.isPresent() ? target.orElseThrow() : null;
-        return response;
+        return Optional.ofNullable(presumedLeader)
+                .or(this::chooseNextReplica)
+                .map(address -> rpc.call(address, method, request, timeout).handle((answer, _) -> {
+                    presumedLeader = answer != null ? address : null;
+                    return Optional.ofNullable(answer);
+                }))
+                .orElse(CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    /** Unlike {@code join}, it lets the admin API end a long poll whose client has left. */
+    private static <T> T awaitInterruptibly(CompletableFuture<T> result) throws InterruptedException {
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        }
     }
 
     private Optional<NodeAddress> chooseNextReplica() {
