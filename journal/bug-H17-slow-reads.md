@@ -13,4 +13,4 @@ only elsewhere, or that serves the block from its own cache. A cap on operations
 **Cost.** Five reads a second per node.
 
 **Tests.** `SlowNodeDetectorTest.findsADiskThatOnlyReadsSlowly` failed with the signal disabled; `ReadProbeTest` covers the
-measurement. `slow_reads_keep_leadership.py`, which delays each `pread64`, exits with 0.
+measurement. `slow_reads_keep_leadership.py`, which delays each `pread64`, exited with 1 before the fix, and now with 0.

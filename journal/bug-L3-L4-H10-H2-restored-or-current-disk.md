@@ -53,5 +53,6 @@ is restored without a reboot. Each log sync writes 24 bytes to shared memory, an
 `MultipleFaultTest.damagedReplicaIsRebuiltWhileAnotherVoterIsDown` failed. The model check in `RecoveryFenceTest` finds
 continuous replicas safe, and finds a loss if a restored disk passes for one or the discarded entry is forgotten.
 `two_restored_disks_lose_mail_silently.py`, `resume_with_restored_disk_serves_stale_mail.py`, `fence_stops_live_majority.py` and
-`damage_beside_dead_node_stops_shard.py` exit with 0. With `--scenario rebooted` the first three exit with 1, as does
+`damage_beside_dead_node_stops_shard.py` exit with 0, and showed their bugs before. The first two also exit with 0 with
+`--scenario witnessed`, where only the stored indexes remain. With `--scenario rebooted` the first three exit with 1, as does
 `demoted_replica_cannot_replace_failed_voter.py`.

@@ -21,7 +21,7 @@ be kept: that restart finds exactly the files that a restore would.
 
 **Still open.** After a reboot, with the one-seed configuration and no other node running, the node has the same inputs as a
 one-node cluster that restarts, and that must serve. `one_node_backup_serves_old_mail.py --scenario cold-start` shows it; the
-script's default scenario exits with 0.
+other two scenarios exit with 0. The one with running peers is a race, which one run before the fix also passed.
 
 **Cost.** The second storage node must run before the first restarts. A survivor that restarts before it has peers again
 waits for its hosts or for `cluster resume`. A one-node cluster starts 3 s later after a reboot or a stop of over 5 minutes.

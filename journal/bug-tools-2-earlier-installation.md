@@ -21,4 +21,5 @@ that is restored from before the upgrade does not catch up until its directory i
 
 **Tests.** `ConflictingHistoryTest.diskOfAnEarlierInstallationStaysFenced` and the store's case of `InstallationCheckTest`
 failed with their checks disabled, as did the two cases there with a topology of 0.2.0.
-`released_disk_of_other_installation_replaces_mail.py` covers that disk, and `disk_of_earlier_installation_replaces_mail.py` exits with 0.
+`released_disk_of_other_installation_replaces_mail.py` exits with 0; before the fix, that disk stopped the shard.
+`disk_of_earlier_installation_replaces_mail.py` exits with 0.

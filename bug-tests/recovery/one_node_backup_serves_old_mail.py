@@ -58,4 +58,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("online", "same-boot", "cold-start"), default="online"))
+        "--scenario", choices=("same-boot", "online", "cold-start"), default="same-boot"))
