@@ -11,8 +11,6 @@ See [the spool](bug-H8-H15-protocols-2-spool.md) and [header padding](bug-W16-he
 **Open, without a script.** Its measure is a latency while the front-end's processors are saturated, which `bench overload`
 produces and a script on a shared machine cannot judge. It was not measured again.
 
-## S9: weak components
+## S9
 
-**Open, without a script.** Imported MD5 and SHA hashes are kept as they are, because only a login has the password with
-which to replace one. SOFAJRaft's message classes parse only what authenticated nodes send. Neither changes an answer that
-a client could observe.
+See [weak components](bug-S9-weak-components.md).

@@ -10,6 +10,10 @@ H8 and H15 were the developers' notes, which independent testers (models) showed
 
 SMTP's separate heap budget for spools is gone too (part of H9); the process's budget already covered those bytes.
 
+H15 named two more cases. A TLS handshake read the certificate's files on its event loop. A thread now does, and a handshake waits for it for at most a second,
+once per stall (`ListenerTest.stalledKeyFileDoesNotStopHandshakes`, which failed without the fix). The wait of the apply thread for a worker that compiles a filter
+under `FollowerWorker`'s lock no longer exists: `ShardPlan.getFilter` compiles at first use, outside that lock.
+
 **Cost.** A thread switch and a `statfs` for each piece of an email above 192 KiB. On a nearly full disk, a file is refused somewhat earlier.
 A spool is still read through its mapping by the thread that uploads it, which blocks only if the kernel has evicted pages that were just written.
 

@@ -2,7 +2,7 @@
 """A rescan with an unchanged rspamd moves mail, for settings that no reply shows. Needs root, Postfix and rspamd.
 
 Triggers: the milter's `spam_header` is X-Spam-Flag; the action is `rewrite subject`, which adds no X-Spam;
-an exempt Postfix alias is one of two recipients. The control runs no rescan.
+an exempt Postfix alias is one of two recipients; a Bcc recipient on another shard has a higher threshold. The control runs no rescan.
 Expected (FIL-7, RUL-3): every message stays in its folder.
 """
 
@@ -26,6 +26,12 @@ SCENARIOS = {
         {"INBOX": 1},
     ),
     "exempt-alias": ("X-Spam", f'settings {{ a {{ rcpt = "{ALIAS}"; want_spam = yes; }} }}', [ALIAS, "bob@example.com"], {"INBOX": 1}),
+    "blind-copy": (
+        "X-Spam",
+        'settings { a { rcpt = "bob@example.com"; apply { actions { "add header" = 1000; } } } }',
+        [MAILBOX, "bob@example.com"],
+        {"INBOX": 1},
+    ),
 }
 
 
@@ -42,8 +48,9 @@ def find_violation(options):
             relay = Relay(cluster, f"virtual_alias_maps = inline:{{{ALIAS}={mailbox}}}", RULE + settings, spam_header=spam_header)
             relay.directory = cluster.work_directory / scenario
             relay.dns_port += index  # The thread of the previous DNS server still holds its port.
+            visible_recipients = [mailbox] if scenario == "blind-copy" else recipients
             content = (
-                f"From: Carol <carol@example.org>\r\nTo: {', '.join(recipients)}\r\nSubject: Lottery\r\n"
+                f"From: Carol <carol@example.org>\r\nTo: {', '.join(visible_recipients)}\r\nSubject: Lottery\r\n"
                 f"Date: {email.utils.formatdate()}\r\nMessage-ID: <{scenario}@example.org>\r\n\r\nYou have won.\r\n"
             ).encode()
             with relay:

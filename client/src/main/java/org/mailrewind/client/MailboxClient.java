@@ -15,8 +15,8 @@ public interface MailboxClient {
 
     /**
      * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
-     * A Watch is retried until its own timeout, and a CompleteDelivery with an unknown outcome for 2 minutes, or until
-     * the future is cancelled.
+     * A Watch is retried until its own timeout, a CompleteDelivery with an unknown outcome for 2 minutes, and a page of a
+     * COPY that may have begun for 50 seconds, unless the future is cancelled.
      *
      * <p>The future may complete on an event loop. It fails with {@link RefusedException} or {@link
      * UnavailableException}, so a response never has a {@code failure}.

@@ -28,6 +28,9 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     /** While the outcome is unknown, attempts continue until this time, unless the result is cancelled. */
     long resolutionDeadlineNanos;
 
+    /** Whether earlier requests of the same command have applied, so that even a known failure leaves it unresolved. */
+    boolean continuesCommand;
+
     /** Null if attempts are sent at once. */
     @Nullable
     Transfer transfer;
@@ -76,7 +79,7 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     void extendIfUnresolved(long nowNanos) {
         if (nowNanos - deadlineNanos >= 0
                 && nowNanos - resolutionDeadlineNanos < 0
-                && unresolvedAttemptCount > 0
+                && (unresolvedAttemptCount > 0 || continuesCommand)
                 && !result.isDone()) {
             deadlineNanos = nowNanos + ShardClient.MAILBOX_TIMEOUT.toNanos();
             answerDeadlineNanos = deadlineNanos;

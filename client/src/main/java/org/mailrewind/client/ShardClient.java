@@ -19,6 +19,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
+import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
@@ -37,6 +38,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     /** A delivery's completion that may have applied is repeated this long, since the sender's retry would be stored again. */
     private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A COPY must not stop halfway (RFC 9051 6.4.7), so its pages wait out a failover. Its quota reservation lasts longer. */
+    private static final Duration COPY_PAGE_TIMEOUT = Duration.ofSeconds(50);
 
     public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
 
@@ -176,6 +180,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
         if (request.hasCompleteDelivery()) {
             call.resolutionDeadlineNanos = start + COMPLETION_TIMEOUT.toNanos();
+        } else if (request.hasCopy() && isPaged(request.getCopy().getSelection())) {
+            call.resolutionDeadlineNanos = start + COPY_PAGE_TIMEOUT.toNanos();
+            call.continuesCommand = request.getCopy().getSelection().getResumed();
         }
         call.responseConsumed = responseConsumed;
         call.transfer = Transfer.of(mailbox, request);
@@ -219,6 +226,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 .publishPercentiles(0.5, 0.99)
                 .distributionStatisticExpiry(Duration.ofSeconds(9))
                 .register(registry);
+    }
+
+    private static boolean isPaged(Selection selection) {
+        return selection.getResumed() || UidSet.fromProto(selection.getUids()).size() > PAGE_MESSAGE_COUNT;
     }
 
     private static boolean isWrite(MailboxRequest request) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,7 @@ import org.mailrewind.client.proto.ConfirmSeenRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.rpc.RpcException;
 
 class ShardClientTest {
     private final RecordingRpcClient rpc = new RecordingRpcClient();
@@ -55,6 +59,32 @@ class ShardClientTest {
         assertThat(result.exceptionNow())
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("confirm_seen");
+    }
+
+    @Test
+    void pagesOfACopyOutlastTheTimeoutOfOtherWrites() {
+        setLevel(FeatureLevel.LATEST);
+        CompletableFuture<?> firstPage = startCopy(MailboxClient.PAGE_MESSAGE_COUNT + 1, false);
+        CompletableFuture<?> lastPage = startCopy(1, true);
+        rpc.sentCalls
+                .getLast()
+                .response()
+                .completeExceptionally(new RpcException(RpcException.Reason.UNREACHABLE, "down"));
+
+        assertThat(startCopy(MailboxClient.PAGE_MESSAGE_COUNT, false))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withCauseInstanceOf(UnavailableException.class);
+        assertThat(List.of(firstPage, lastPage)).noneMatch(CompletableFuture::isDone);
+    }
+
+    private CompletableFuture<?> startCopy(int messageCount, boolean resumed) {
+        MailboxRequest.Builder request = createRequest();
+        request.getCopyBuilder()
+                .getSelectionBuilder()
+                .setUids(UidSet.ofRange(1, messageCount).toProto())
+                .setResumed(resumed);
+        return client.call(request.build());
     }
 
     private void setLevel(FeatureLevel level) {

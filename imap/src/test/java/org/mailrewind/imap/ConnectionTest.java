@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.mailrewind.security.Identity;
 import org.mailrewind.security.IpNetwork;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
+import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.security.TlsMode;
 
 /** Login, TLS, limits and timeouts. */
@@ -49,6 +51,24 @@ class ConnectionTest {
             assertThat(client.exchange("LIST \"\" *")).containsExactly("t BAD LIST needs a login first");
             client.run("LOGIN " + address.toUpperCase(Locale.ROOT) + " \"" + TestServer.PASSWORD + "\"");
         }
+    }
+
+    @Test
+    void loginReplacesAWeakHashAndEndsNoSession() throws Exception {
+        SERVER.setPasswordHash(address, "{SHA}" + DigestUtils.sha1Hex(TestServer.PASSWORD));
+        try (TestClient client = SERVER.logIn(address)) {
+            long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+            while (!SERVER.readPasswordHash(address).startsWith("{ARGON2ID}")) {
+                assertThat(deadlineNanos - System.nanoTime())
+                        .as("time left for the rehash")
+                        .isPositive();
+                Thread.sleep(100);
+                SERVER.logIn(address).close();
+            }
+            client.run("SELECT INBOX");
+        }
+        assertThat(PasswordHashes.verifyPassword(TestServer.PASSWORD, SERVER.readPasswordHash(address)))
+                .isTrue();
     }
 
     @Test

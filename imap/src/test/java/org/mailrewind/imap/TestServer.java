@@ -120,10 +120,18 @@ final class TestServer implements AutoCloseable {
     }
 
     void setPassword(String address, String password) {
+        setPasswordHash(address, PasswordHashes.hashPassword(password));
+    }
+
+    String readPasswordHash(String address) {
+        MailboxRequest.Builder request = MailboxRequest.newBuilder().setAddress(address);
+        request.getGetAccountBuilder();
+        return shards.call(request.build()).join().getAccount().getPasswordHash();
+    }
+
+    void setPasswordHash(String address, String hash) {
         control(ControlRequest.newBuilder()
-                .setUpdateAccount(UpdateAccount.newBuilder()
-                        .setAddress(address)
-                        .setPasswordHash(PasswordHashes.hashPassword(password))));
+                .setUpdateAccount(UpdateAccount.newBuilder().setAddress(address).setPasswordHash(hash)));
     }
 
     void deliver(String address, String subject) {

@@ -9,25 +9,29 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.security.GuessThrottle.Attempter;
+import org.mailrewind.security.GuessThrottle.Bucket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Verifies passwords on its own threads. Thread-safe.
  *
- * <p>Guessing is throttled per pair of client and login, so failures never lock out another login, or the same login
- * from another client. Hashing runs first for the clients with the fewest failed and pending attempts, so a flood
+ * <p>{@link GuessThrottle} limits guessing. Hashing runs first for the clients with the fewest failed and pending attempts, so a flood
  * queues behind everyone else. Results are cached by a keyed digest that covers the stored hash, so a password change
  * takes effect at once.
  */
@@ -40,16 +44,12 @@ public final class LoginVerifier implements AutoCloseable {
         THROTTLED
     }
 
-    static final int FREE_FAILURE_COUNT = 10;
-    static final Duration FAILURE_INTERVAL = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(LoginVerifier.class);
     private static final Duration MAX_DELAY = Duration.ofSeconds(6);
     private static final int MAX_PASSWORD_CHARS = 1024;
     private static final int MAX_CACHE_ENTRIES = 500_000;
     /** A client with no failed or pending attempt is admitted up to twice this bound. */
     private static final int MAX_QUEUED_HASHES = 20_000;
-
-    private record Attempter(IpNetwork client, String login) {}
 
     private record HashTask(int penalty, Runnable action) implements Runnable, Comparable<HashTask> {
         @Override
@@ -67,17 +67,18 @@ public final class LoginVerifier implements AutoCloseable {
             .maximumSize(MAX_CACHE_ENTRIES)
             .expireAfterWrite(Duration.ofHours(1))
             .buildAsync();
-    /** For each attempter, the time at which its failures will have been paid off at one per interval. */
-    private final Cache<Attempter, Long> payoffNanos = createPenaltyCache();
-
-    private final Cache<IpNetwork, AtomicInteger> penalties = createPenaltyCache();
+    private final Cache<IpNetwork, AtomicInteger> penalties = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHE_ENTRIES)
+            .expireAfterWrite(Duration.ofMinutes(15))
+            .build();
     private final byte[] cacheKey = new byte[32];
     /** Verified in place of a missing mailbox's hash, so that response time does not reveal which mailboxes exist. */
     private final String decoyHash =
             PasswordHashes.hashPassword(UUID.randomUUID().toString());
 
+    private final AtomicBoolean isRehashing = new AtomicBoolean();
     private final ThreadPoolExecutor executor;
-    private final LongSupplier nanoClock;
+    private final GuessThrottle throttle;
     private final MeterRegistry registry;
 
     public LoginVerifier(int threadCount, MeterRegistry registry) {
@@ -86,7 +87,7 @@ public final class LoginVerifier implements AutoCloseable {
 
     LoginVerifier(int threadCount, MeterRegistry registry, LongSupplier nanoClock) {
         this.registry = registry;
-        this.nanoClock = nanoClock;
+        throttle = new GuessThrottle(nanoClock);
         new SecureRandom().nextBytes(cacheKey);
         executor = new ThreadPoolExecutor(
                 threadCount,
@@ -120,6 +121,24 @@ public final class LoginVerifier implements AutoCloseable {
         });
     }
 
+    /**
+     * Passes a strong hash of the verified {@code password} to {@code consumer}, on a hashing thread. It does nothing while
+     * logins wait for those threads, or another such hash is being computed.
+     */
+    public void rehashIfIdle(String password, Consumer<String> consumer) {
+        if (executor.getQueue().isEmpty() && isRehashing.compareAndSet(false, true)) {
+            executor.execute(new HashTask(Integer.MAX_VALUE, () -> {
+                try {
+                    String hash = PasswordHashes.hashPassword(password);
+                    results.put(computeCacheKey(hash, password), CompletableFuture.completedFuture(true));
+                    consumer.accept(hash);
+                } finally {
+                    isRehashing.set(false);
+                }
+            }));
+        }
+    }
+
     @Override
     public void close() {
         executor.shutdownNow();
@@ -128,17 +147,14 @@ public final class LoginVerifier implements AutoCloseable {
     /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
     private synchronized CompletableFuture<Result> scheduleAttempt(
             Attempter attempter, String password, @Nullable String storedHash) {
-        long now = nanoClock.getAsLong();
-        Long payoff = payoffNanos.getIfPresent(attempter);
-        long debtNanos = payoff == null ? 0 : Math.max(0, payoff - now);
-        long delayNanos = debtNanos - (FREE_FAILURE_COUNT - 1) * FAILURE_INTERVAL.toNanos();
+        List<Bucket> buckets = throttle.listBuckets(attempter);
+        long delayNanos = throttle.computeDelayNanos(buckets);
         if (delayNanos > MAX_DELAY.toNanos()) {
             return CompletableFuture.completedFuture(Result.THROTTLED);
         }
         // If missing mailboxes shared a cache entry, they would answer faster than existing ones.
         String scope = storedHash == null ? "\0" + attempter.login() : storedHash;
-        String key =
-                new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((scope + "\0" + password).getBytes(UTF_8));
+        String key = computeCacheKey(scope, password);
         CompletableFuture<Boolean> verified = results.getIfPresent(key);
         // A repeated password, such as parallel logins of one client, is free unless it is known to be wrong.
         boolean charged = verified == null || !verified.getNow(true);
@@ -151,11 +167,11 @@ public final class LoginVerifier implements AutoCloseable {
             results.put(key, verified);
         }
         if (charged) {
-            payoffNanos.put(attempter, now + debtNanos + FAILURE_INTERVAL.toNanos());
+            throttle.chargeAttempt(attempter, buckets);
         }
         CompletableFuture<Result> result = verified.thenApply(accepted -> {
-            if (accepted && charged) {
-                refundAttempt(attempter);
+            if (accepted) {
+                recordSuccess(attempter, charged ? buckets : List.of());
             }
             return accepted ? Result.ACCEPTED : Result.REJECTED;
         });
@@ -165,8 +181,12 @@ public final class LoginVerifier implements AutoCloseable {
                         outcome -> outcome, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
     }
 
-    private synchronized void refundAttempt(Attempter attempter) {
-        payoffNanos.asMap().computeIfPresent(attempter, (_, payoff) -> payoff - FAILURE_INTERVAL.toNanos());
+    private synchronized void recordSuccess(Attempter attempter, List<Bucket> chargedBuckets) {
+        throttle.recordSuccess(attempter, chargedBuckets);
+    }
+
+    private String computeCacheKey(String scope, String password) {
+        return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((scope + "\0" + password).getBytes(UTF_8));
     }
 
     private CompletableFuture<Boolean> submitHash(AtomicInteger penalty, String password, String hash) {
@@ -180,12 +200,5 @@ public final class LoginVerifier implements AutoCloseable {
                     return accepted;
                 },
                 action -> executor.execute(new HashTask(priority, action)));
-    }
-
-    private static <K, V> Cache<K, V> createPenaltyCache() {
-        return Caffeine.newBuilder()
-                .maximumSize(MAX_CACHE_ENTRIES)
-                .expireAfterWrite(Duration.ofMinutes(15))
-                .build();
     }
 }

@@ -132,6 +132,16 @@ public final class PasswordHashes {
         };
     }
 
+    /** Returns whether the valid {@code storedHash} is a plain digest or MD5-crypt, which are fast to crack. */
+    public static boolean isWeak(String storedHash) {
+        Field field = Field.parse(storedHash);
+        return switch (field.scheme()) {
+            case "ARGON2ID", "ARGON2I", "ARGON2", "BLF-CRYPT", "SHA512-CRYPT", "SHA256-CRYPT", "PBKDF2" -> false;
+            case "CRYPT" -> field.decodeText().startsWith("$1");
+            default -> true;
+        };
+    }
+
     /** Returns the value to store for a password field: a new hash for plaintext, otherwise the validated field. */
     public static String toStoredHash(String field) {
         validateField(field);

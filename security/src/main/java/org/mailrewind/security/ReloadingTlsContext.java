@@ -12,6 +12,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +31,10 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
     /** A change of a file's mode or owner, or the end of an I/O error, leaves its modification time as it is. */
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
+    private static final Executor CHECK_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("certificate-check-", 0).daemon().factory());
+
     private interface ContextFactory {
         SslContextBuilder createBuilder(Identity identity) throws IOException;
     }
@@ -36,7 +44,9 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
     private final List<Path> files;
     private final ContextFactory factory;
     private List<FileTime> modificationTimes;
-    private Loaded loaded;
+    private volatile Loaded loaded;
+    private CompletableFuture<Void> check = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> checkOrTimeout = check;
     private boolean hasLoadFailed;
     private long lastLoadNanos;
 
@@ -73,8 +83,23 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
                         .trustManager(Identity.readCertificates(authorityFile)));
     }
 
+    /** Callers are event loops. They wait for the files at most once per stall of the disk, and for a second. */
     @Override
-    public synchronized SslContext get() {
+    public SslContext get() {
+        startCheckIfIdle().join();
+        return loaded.context();
+    }
+
+    /** Returns a future that completes when the current check has ended or timed out. */
+    private synchronized CompletableFuture<?> startCheckIfIdle() {
+        if (check.isDone()) {
+            check = CompletableFuture.runAsync(this::reloadIfChanged, CHECK_THREADS);
+            checkOrTimeout = check.copy().completeOnTimeout(null, CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        return checkOrTimeout;
+    }
+
+    private void reloadIfChanged() {
         boolean isRetry = false;
         try {
             List<FileTime> currentTimes = readModificationTimes();
@@ -91,11 +116,10 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
         } catch (IOException e) {
             LOG.atLevel(isRetry ? Level.DEBUG : Level.WARN).log("Keeping the previous certificate: {}", e.toString());
         }
-        return loaded.context();
     }
 
     /** The end of the validity period of the certificate that the next handshake presents. */
-    public synchronized Instant getExpiry() {
+    public Instant getExpiry() {
         get();
         return loaded.expiry();
     }

@@ -19,9 +19,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,6 +124,24 @@ class ListenerTest {
         assertThat(readServerName(listener)).isEqualTo("CN=server");
         replaceFile("renewed.key", "server.key");
         assertThat(readServerName(listener)).isEqualTo("CN=renewed");
+    }
+
+    @Test
+    void stalledKeyFileDoesNotStopHandshakes() throws IOException, InterruptedException {
+        Listener listener = bind(PLAIN.withTls(TlsMode.IMPLICIT, createServerContext()));
+        assertThat(new ProcessBuilder("mkfifo", directory.resolve("stalled.key").toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Files.setLastModifiedTime(directory.resolve("server.crt"), FileTime.fromMillis(0));
+        Path keyFile = Files.move(
+                directory.resolve("stalled.key"), directory.resolve("server.key"), StandardCopyOption.REPLACE_EXISTING);
+
+        // A read of the FIFO blocks until its last writer has closed it.
+        try (FileChannel _ = FileChannel.open(keyFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            assertThat(List.of(readServerName(listener), readServerName(listener)))
+                    .containsOnly("CN=server");
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ class LoginVerifierTest {
     private static final InetAddress OTHER_CLIENT = InetAddress.ofLiteral("192.0.2.1");
 
     private final AtomicLong clockNanos = new AtomicLong();
+    private int guessCount;
 
     @AutoClose
     private final LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry(), clockNanos::get);
@@ -45,7 +46,7 @@ class LoginVerifierTest {
     @Test
     void guessingThrottlesOnlyThatClientAndLoginForALimitedTime() {
         assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
-        for (int index = 0; index < 2 * LoginVerifier.FREE_FAILURE_COUNT; index++) {
+        for (int index = 0; index < 2 * GuessThrottle.FREE_FAILURE_COUNT; index++) {
             verifier.verifyLogin("ann", "guess" + index, HASH, CLIENT);
         }
         assertThat(verifier.verifyLogin("ann", "right", HASH, SAME_SUBNET).join())
@@ -54,8 +55,8 @@ class LoginVerifierTest {
         assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join())
                 .isEqualTo(Result.ACCEPTED);
 
-        clockNanos.addAndGet(LoginVerifier.FAILURE_INTERVAL
-                .multipliedBy(LoginVerifier.FREE_FAILURE_COUNT)
+        clockNanos.addAndGet(GuessThrottle.FAILURE_INTERVAL
+                .multipliedBy(GuessThrottle.FREE_FAILURE_COUNT)
                 .toNanos());
         assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
     }
@@ -77,5 +78,36 @@ class LoginVerifierTest {
         assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join())
                 .isEqualTo(Result.ACCEPTED);
         assertThat(flood.getLast()).isNotDone();
+    }
+
+    @Test
+    void guessesFromManyClientsAreThrottledWithoutLockingOutAKnownClient() {
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
+
+        assertThat(countCheckedGuesses(200)).isBetween(30L, 40L);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT)).isCompletedWithValue(Result.ACCEPTED);
+        assertThat(verifier.verifyLogin("bob", "right", HASH, OTHER_CLIENT)).isCompletedWithValue(Result.ACCEPTED);
+    }
+
+    @Test
+    void clientsThatKeepGuessingDoNotLockOutANewClient() {
+        for (int round = 0; round < GuessThrottle.NEW_CLIENT_FAILURE_COUNT; round++) {
+            assertThat(countCheckedGuesses(20)).isEqualTo(20);
+            clockNanos.addAndGet(GuessThrottle.FAILURE_INTERVAL.multipliedBy(20).toNanos());
+        }
+
+        assertThat(countCheckedGuesses(20) + countCheckedGuesses(20) + countCheckedGuesses(20))
+                .isBetween(30L, 40L);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, OTHER_CLIENT).join())
+                .isEqualTo(Result.ACCEPTED);
+    }
+
+    /** Sends one new guess from each of {@code clientCount} addresses. */
+    private long countCheckedGuesses(int clientCount) {
+        return IntStream.range(0, clientCount)
+                .mapToObj(index -> verifier.verifyLogin(
+                        "ann", "guess" + guessCount++, HASH, InetAddress.ofLiteral("198.51.100." + index)))
+                .filter(result -> result.getNow(null) != Result.THROTTLED)
+                .count();
     }
 }

@@ -42,6 +42,7 @@ class PasswordHashesTest {
         assertThat(PasswordHashes.verifyPassword("pässword 1", hash)).isTrue();
         assertThat(PasswordHashes.verifyPassword("pässword 2", hash)).isFalse();
         assertThat(PasswordHashes.verifyPassword("", hash)).isFalse();
+        assertThat(PasswordHashes.isWeak(hash)).isEqualTo(hash.matches("(\\$1|\\{(S?SHA\\d*[.}]|[A-Z-]*MD5)).*"));
     }
 
     @Test

@@ -64,7 +64,8 @@ final class MailboxService {
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
             case CLAIM_RECENT -> write(id, request, Priority.READ);
             case COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
-            case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE -> write(id, request, Priority.WRITE);
+            case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
+                write(id, request, Priority.WRITE);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
     }

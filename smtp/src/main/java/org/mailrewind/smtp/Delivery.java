@@ -55,8 +55,11 @@ final class Delivery {
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final int MAX_REQUESTS_IN_FLIGHT = 128;
 
-    /** Bounds the heap that one transaction's inline copies take. Uploads reserve theirs from the memory budget. */
+    /** Bounds the heap that one transaction's inline copies take. */
     private static final int MAX_INLINE_BYTES_IN_FLIGHT = 6 << 20;
+
+    /** A copy's trace fields, and the objects of its request and its call. */
+    private static final int REQUEST_OVERHEAD_BYTES = 2048;
 
     private static final int MAX_UPLOADS_IN_FLIGHT = 32;
     private static final int SENDER_CHECK_INTERVAL_MS = 100;
@@ -96,6 +99,7 @@ final class Delivery {
 
     private final ServerContext server;
     private final MailboxClient uploadClient;
+    private final MailTransaction transaction;
     private final Channel channel;
     private final String clientAddress;
     private final String sender;
@@ -129,6 +133,7 @@ final class Delivery {
             BooleanSupplier inputExhausted) {
         this.server = server;
         uploadClient = new UploadDeadline(server.client(), server.client()::isUndoActive);
+        this.transaction = transaction;
         channel = connection.getChannel();
         clientAddress = NetUtil.toAddressString(connection.getClientAddress());
         sender = transaction.getSender();
@@ -149,16 +154,27 @@ final class Delivery {
 
     CompletableFuture<Result> run() {
         long startNanos = System.nanoTime();
+        Collection<List<Copy>> groups = groupCopiesByUpload();
         int maxGroupsInFlight = content.remaining() > EmailUploader.CHUNK_SIZE_BYTES
                 ? MAX_UPLOADS_IN_FLIGHT
-                : Math.min(MAX_REQUESTS_IN_FLIGHT, MAX_INLINE_BYTES_IN_FLIGHT / Math.max(1, content.remaining()));
-        return runConcurrently(groupCopiesByUpload(), maxGroupsInFlight, this::storeGroup)
+                : reserveInlineCopies(groups.size());
+        return runConcurrently(groups, maxGroupsInFlight, this::storeGroup)
                 .thenCompose(_ -> runConcurrently(listCopiesToComplete(), MAX_REQUESTS_IN_FLIGHT, this::completeCopy))
                 .thenApply(_ -> {
                     copies.forEach(
                             copy -> server.metrics().recordDelivery(copy.outcome, System.nanoTime() - startNanos));
                     return server.dialect() == SmtpDialect.SMTP ? decideSmtpReply() : decideLmtpReplies();
                 });
+    }
+
+    /** Returns how many inline copies may be in flight. With none, nothing is stored, and the sender gets 451. */
+    private int reserveInlineCopies(int groupCount) {
+        int copyBytes = content.remaining() + REQUEST_OVERHEAD_BYTES;
+        int copyCount = Math.min(groupCount, Math.min(MAX_REQUESTS_IN_FLIGHT, MAX_INLINE_BYTES_IN_FLIGHT / copyBytes));
+        while (copyCount > 0 && !transaction.tryReserveCopies((long) copyCount * copyBytes)) {
+            copyCount /= 2;
+        }
+        return copyCount;
     }
 
     /** Returns one group per shard if its mailboxes can share the email's body, and otherwise one per copy. */

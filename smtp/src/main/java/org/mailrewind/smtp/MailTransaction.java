@@ -22,6 +22,9 @@ final class MailTransaction implements AutoCloseable {
     /** Belongs to the connection, so that a spent budget still lets mail with a few recipients through. */
     private static final int UNRESERVED_ENVELOPE_BYTES = 16 * 1024;
 
+    /** Likewise for the copies of a small email that are on their way to the shards. */
+    private static final int UNRESERVED_COPY_BYTES = 32 * 1024;
+
     /** @param content valid until the transaction is closed */
     record ReceivedEmail(ByteBuffer content, EmailIdentity identity) {}
 
@@ -32,6 +35,7 @@ final class MailTransaction implements AutoCloseable {
     private final ContentSpool spool;
     private final MessageDigest digest;
     private final MemoryBudget.Reservation envelopeMemory;
+    private final MemoryBudget.Reservation copyMemory;
     private long envelopeBytes;
     private long sizeBytes;
     private boolean hasDeferredRecipient;
@@ -41,6 +45,7 @@ final class MailTransaction implements AutoCloseable {
 
     MailTransaction(ServerContext server, InetAddress client, PathArgument sender, long declaredSizeBytes) {
         envelopeMemory = MemoryBudget.PROCESS.openReservation(client);
+        copyMemory = MemoryBudget.PROCESS.openReservation(client);
         this.server = server;
         this.sender = sender;
         this.declaredSizeBytes = declaredSizeBytes;
@@ -132,6 +137,11 @@ final class MailTransaction implements AutoCloseable {
         return refusal == null && spool.hasFailed() ? Reply.NO_SPOOL_SPACE : refusal;
     }
 
+    /** Returns false if the memory budget cannot cover {@code totalBytes} of copies until {@link #close}. */
+    boolean tryReserveCopies(long totalBytes) {
+        return copyMemory.tryCover(totalBytes - UNRESERVED_COPY_BYTES);
+    }
+
     ReceivedEmail getEmail() {
         return Objects.requireNonNull(email, "the content is unfinished or refused");
     }
@@ -141,5 +151,6 @@ final class MailTransaction implements AutoCloseable {
     public void close() {
         spool.close();
         envelopeMemory.close();
+        copyMemory.close();
     }
 }

@@ -7,7 +7,6 @@ import static org.mailrewind.client.proto.MailboxRequest.OperationCase.UPLOAD_CH
 import static org.mailrewind.smtp.SmtpDialect.LMTP;
 import static org.mailrewind.smtp.SmtpDialect.SMTP;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +58,8 @@ class ManyRecipientsTest extends SmtpFixture {
     void spentBudgetDefersFurtherRecipientsAndKeepsTheFirst() throws Exception {
         String recipient = "RCPT TO:<alice+" + "t".repeat(800) + "@example.com>";
         SmtpTestClient client = openSession(LMTP).send(MAIL).expect("250");
-        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        List<MemoryBudget.Reservation> reservations = spendMemoryBudget();
         try {
-            for (long sizeBytes = 1L << 30; sizeBytes >= 1024; ) {
-                reservations.add(MemoryBudget.PROCESS.openReservation(new Object()));
-                sizeBytes /= reservations.getLast().tryGrow(sizeBytes) ? 1 : 2;
-            }
             client.send(recipient, recipient, recipient).expect("250", "250", "452");
         } finally {
             reservations.forEach(MemoryBudget.Reservation::close);
@@ -73,6 +68,28 @@ class ManyRecipientsTest extends SmtpFixture {
         assertThat(MemoryBudget.PROCESS.getReservedBytes()).isPositive();
         client.send("RSET").expect("250");
         assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void inlineCopiesStayWithinTheMemoryBudget() throws Exception {
+        CompletableFuture<MailboxResponse> response = shards.intercept(DELIVER, "slow");
+        SmtpTestClient client = startData(openSession(SMTP), "slow", "a", "b", "c", "d");
+        SmtpTestClient other = connect().send("EHLO a").expect("250");
+        List<MemoryBudget.Reservation> reservations = spendMemoryBudget();
+        try {
+            client.send(EMAIL + "x".repeat(16_000), ".");
+            shards.awaitRequestCount(DELIVER, 1);
+            startData(other, "bob").send(EMAIL + "x".repeat(100_000), ".").expect("451");
+            assertThat(shards.listRequests(DELIVER)).hasSize(1);
+
+            response.complete(MailboxResponse.newBuilder()
+                    .setDelivered(Delivered.newBuilder().setEmailId(1))
+                    .build());
+            client.expect("250");
+        } finally {
+            reservations.forEach(MemoryBudget.Reservation::close);
+        }
+        assertThat(shards.listRequests(DELIVER)).hasSize(5);
     }
 
     @Test

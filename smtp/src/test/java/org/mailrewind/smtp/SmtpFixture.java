@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
 
@@ -71,5 +72,15 @@ abstract class SmtpFixture {
             client.send("RCPT TO:<" + localPart + "@example.com>").expect("250");
         }
         return client.send("DATA").expect("354");
+    }
+
+    /** The caller must close the reservations. */
+    static List<MemoryBudget.Reservation> spendMemoryBudget() {
+        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        for (long sizeBytes = MemoryBudget.PROCESS.getCapacityBytes(); sizeBytes > 0; ) {
+            reservations.add(MemoryBudget.PROCESS.openReservation(new Object()));
+            sizeBytes /= reservations.getLast().tryGrow(sizeBytes) ? 1 : 2;
+        }
+        return reservations;
     }
 }

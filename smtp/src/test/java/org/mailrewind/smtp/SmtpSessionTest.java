@@ -12,7 +12,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,13 +140,8 @@ class SmtpSessionTest extends SmtpFixture {
     void emailBeyondTheMemoryBudgetIsSpooledToAFile() throws Exception {
         Files.delete(spoolDirectory);
         SmtpTestClient client = openSession(SMTP);
-        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        List<MemoryBudget.Reservation> reservations = spendMemoryBudget();
         try {
-            for (long sizeBytes = MemoryBudget.PROCESS.getCapacityBytes(); sizeBytes > 0; sizeBytes /= 2) {
-                do {
-                    reservations.add(MemoryBudget.PROCESS.openReservation(new Object()));
-                } while (reservations.getLast().tryGrow(sizeBytes));
-            }
             startData(client, "bob").send(EMAIL, ".").expect("452 4.3.1");
 
             Files.createDirectory(spoolDirectory);

@@ -54,7 +54,7 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
         if (literal.sizeBytes() == 0) {
             throw ImapException.no("[CANNOT] The email is empty");
         }
-        EmailContent content;
+        Placed placed;
         try (EmailSpool spool =
                 new EmailSpool(services.spoolDirectory(), session.getResources().getMemoryOwner())) {
             boolean isSpooled = spoolLiteral(spool);
@@ -65,11 +65,13 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
             if (!isSpooled) {
                 throw ImapException.no("[UNAVAILABLE] No space to receive the email; try again later");
             }
-            content = session.getMailbox().uploadEmail(spool.getBytes());
+            EmailContent content = session.getMailbox().uploadEmail(spool.getBytes());
+            // While the request waits for its shard, the spool's reservation stands for a small email's inline copy.
+            placed = session.getMailbox()
+                    .write(MailboxRequest.newBuilder()
+                            .setAppend(request.toBuilder().setContent(content)))
+                    .getPlaced();
         }
-        Placed placed = session.getMailbox()
-                .write(MailboxRequest.newBuilder().setAppend(request.toBuilder().setContent(content)))
-                .getPlaced();
         return "[APPENDUID " + Integer.toUnsignedString(placed.getUidValidity()) + " "
                 + Integer.toUnsignedString(placed.getUids(0)) + "] Done";
     }

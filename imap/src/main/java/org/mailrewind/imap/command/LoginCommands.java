@@ -95,6 +95,7 @@ final class LoginCommands {
         return switch (result) {
             case ACCEPTED -> {
                 session.authenticate(credentials);
+                credentials.upgradeWeakHash(services.loginVerifier(), password);
                 yield "[CAPABILITY " + session.getCapabilities() + "] Logged in";
             }
             case REJECTED -> throw createLoginFailure();

@@ -14,6 +14,9 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.security.PasswordHashes;
 
 /**
  * The credentials that a session logged in with. The session ends when they are no longer its mailbox's, so a password
@@ -57,6 +60,21 @@ public final class Login {
         return passwordHash.isEmpty() ? null : passwordHash;
     }
 
+    /** Replaces a weak hash in the background. If that does not happen, a later login tries again. */
+    public void upgradeWeakHash(LoginVerifier verifier, String verifiedPassword) {
+        if (epoch != 0
+                && client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                && PasswordHashes.isWeak(passwordHash)) {
+            verifier.rehashIfIdle(
+                    verifiedPassword,
+                    hash -> client.call(MailboxRequest.newBuilder()
+                            .setAddress(address)
+                            .setLoginEpoch(epoch)
+                            .setRehashPassword(hash)
+                            .build()));
+        }
+    }
+
     String getAddress() {
         return address;
     }
@@ -86,7 +104,8 @@ public final class Login {
     }
 
     private void compareAccount(Account account) {
-        if (!account.getPasswordHash().equals(passwordHash)) {
+        // A rehash changes the hash within an epoch.
+        if (epoch != 0 ? account.getLoginEpoch() != epoch : !account.getPasswordHash().equals(passwordHash)) {
             revoked = true;
         } else if (epoch == 0 && !revoked) {
             epoch = account.getLoginEpoch();

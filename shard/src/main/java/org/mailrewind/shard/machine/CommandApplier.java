@@ -28,6 +28,7 @@ import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,8 +200,19 @@ final class CommandApplier {
             case DELETE_FOLDER -> new FolderCommands(log).delete(request.getDeleteFolder());
             case SUBSCRIBE -> new FolderCommands(log).subscribe(request.getSubscribe());
             case CLAIM_RECENT -> new FolderCommands(log).claimRecent(request.getClaimRecent());
+            case REHASH_PASSWORD -> rehashPassword(mailbox.getId(), request);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
         };
+    }
+
+    /** The request's login epoch has been checked, so the password has not changed since its verification. */
+    private MailboxResponse rehashPassword(MailboxId id, MailboxRequest request) {
+        StoredAccount account = shard.findAccount(id);
+        if (account == null || request.getLoginEpoch() == 0) {
+            throw new IllegalArgumentException("rehash_password needs an account and a login_epoch");
+        }
+        shard.putAccount(new StoredAccount(id, account.address(), request.getRehashPassword(), "", account.batchId()));
+        return MailboxResponse.getDefaultInstance();
     }
 
     static MailboxResponse createFailure(FailureCode code, String message) {

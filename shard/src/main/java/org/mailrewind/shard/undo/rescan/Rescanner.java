@@ -50,6 +50,10 @@ final class Rescanner {
                                 email.listHeaderRecipients().stream().limit(MAX_HEADER_RECIPIENT_COUNT))
                         .distinct()
                         .toList();
+                if (input.hasSeveralRecipients() && possibleRecipients.size() < 2 && comparison.hasNoNewEvidence()) {
+                    throw new UnknownInputException(
+                            "it had an unknown recipient, whose thresholds or weights may have decided the first scan");
+                }
                 if (possibleRecipients.size() > recipients.size()
                         && !scanner.scan(new ScanRequest(input.sender(), input.client(), possibleRecipients, content))
                                 .isSpam()) {

@@ -83,6 +83,14 @@ final class ScanComparison {
         }
     }
 
+    /** Returns whether the first scan found every symbol that now adds points. */
+    boolean hasNoNewEvidence() {
+        return first.hasResult()
+                && reply.scoresBySymbol().entrySet().stream()
+                        .filter(symbol -> symbol.getValue() > 0 && !DATE_SYMBOLS.contains(symbol.getKey()))
+                        .allMatch(symbol -> first.scoresBySymbol().containsKey(symbol.getKey()));
+    }
+
     /** An allow list or a score above the highest threshold ends a scan early. An absent symbol then says nothing. */
     private boolean isFullScan() {
         return !reply.isSpam()

@@ -52,6 +52,11 @@ record ScanInput(
         return clause.find() ? clause.group(1).strip() : null;
     }
 
+    /** Returns whether the MTA is one that names a transaction's only recipient, and has named none. */
+    boolean hasSeveralRecipients() {
+        return findOnlyRecipient() == null && (received.contains("(Postfix") || received.contains("(Exim "));
+    }
+
     boolean isSameEmail(ScanInput other) {
         return sender.equals(other.sender) && received.equals(other.received) && content.equals(other.content);
     }

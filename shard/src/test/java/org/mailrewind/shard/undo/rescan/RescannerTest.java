@@ -20,6 +20,7 @@ class RescannerTest {
     private static final String RESULT = "X-Spamd-Result: default: False [5.50 / 6.00]; ";
 
     private final List<ScanRequest> requests = new ArrayList<>();
+    private String mtaName = "mx";
 
     @ParameterizedTest
     @CsvSource({"add header,X-Spam: Yes||", "reject,X-Spam: Yes||", "rewrite subject,|", "no action,|", "greylist,|"})
@@ -160,6 +161,18 @@ class RescannerTest {
                 .isEqualTo("A: b||");
     }
 
+    @Test
+    void emailWithAnUnknownRecipientBecomesSpamOnlyByANewSymbol() throws Exception {
+        mtaName = "mx (Postfix)";
+        String stored = RESULT + "OLD(5.50)[]||";
+        String reply = "{'action': 'add header', 'symbols': {'%s': {'score': 5.5}}}";
+
+        assertThatThrownBy(() -> rescan(stored, reply.formatted("OLD"))).hasMessageContaining("unknown recipient");
+        assertThat(rescan(stored, reply.formatted("NEW"))).startsWith("X-Spam: Yes|");
+        assertThat(rescan("To: bob@example.org|" + stored, reply.formatted("OLD")))
+                .startsWith("X-Spam: Yes|");
+    }
+
     private String getPostedContent() {
         return requests.getLast().content().toStringUtf8().replace("\r\n", "|");
     }
@@ -172,7 +185,7 @@ class RescannerTest {
     private String rescan(String stored, Function<ScanRequest, String> createReply) throws Exception {
         String content = stored.replace("|", "\r\n");
         ScanInput input = ScanInput.parse(
-                "s@example.org", ("Received: from a (a [192.0.2.1]) by mx\r\n" + content).getBytes(UTF_8));
+                "s@example.org", ("Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
         ScanAnswer answer = Rescanner.rescan(input, List.of("ann@example.org"), request -> {
             requests.add(request);
             return RspamdReplies.parse(

@@ -1,0 +1,16 @@
+# S9: imported weak password hashes stayed weak
+
+- **Found by:** the developers, as a documented limit.
+- **Symptom:** an account that was imported with an MD5 or SHA hash kept it until an operator set a password.
+- **Cause:** only a login has the password, and nothing let a front-end store a hash.
+- **Fix:** from feature level 3, a login with such a hash computes an Argon2id hash in the background and logs it with the session's login epoch. The epoch stays,
+  so no session ends, and a rehash that arrives after a password change is refused. A front-end computes one at a time, and none while logins wait.
+- **Cost:** one hash and one write per account. Its later logins cost an Argon2id verification per hour and front-end, also in benchmarks, whose accounts have
+  SSHA256 hashes. An account that never logs in keeps its hash.
+- **Tests:** `ConnectionTest.loginReplacesAWeakHashAndEndsNoSession`, which failed without the fix, and `RehashTest`.
+
+## CVE-2022-3171 grants nothing here
+
+It slows the parsing of crafted messages. SOFAJRaft's classes parse local files, and the Raft messages that arrive on the internal port. That port requires a
+certificate of the cluster's authority, unless it is on loopback or the operator has declared the network trusted. Whoever may send there can also send any
+mailbox or control request, including a mailbox's deletion, so the flaw crosses no boundary. Removing it would take a fork of the library's generated code.

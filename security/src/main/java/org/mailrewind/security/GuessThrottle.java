@@ -1,0 +1,95 @@
+package org.mailrewind.security;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits the rate of wrong passwords for a login. Not thread-safe.
+ *
+ * <p>Each pair of client and login has a token bucket. Clients that have never had the login's password also share one of
+ * two buckets for that login: one for their first few failures, and one for the rest. So guesses from many addresses do not
+ * affect a client that has logged in before, and affect the user's new address only while the guesses come from new ones too.
+ */
+final class GuessThrottle {
+    static final int FREE_FAILURE_COUNT = 10;
+    static final Duration FAILURE_INTERVAL = Duration.ofSeconds(2);
+    static final int SHARED_FREE_FAILURE_COUNT = 30;
+    static final int NEW_CLIENT_FAILURE_COUNT = 3;
+
+    private static final int MAX_ENTRY_COUNT = 500_000;
+    private static final int MAX_FAILED_CLIENT_COUNT = 100_000;
+
+    record Attempter(IpNetwork client, String login) {}
+
+    private record SharedKey(String login, boolean isForNewClients) {}
+
+    record Bucket(Object key, int freeFailureCount) {}
+
+    /** For each bucket's key, when it is full again. */
+    private final Cache<Object, Long> refillNanos = Caffeine.newBuilder()
+            .maximumSize(MAX_ENTRY_COUNT)
+            .expireAfterWrite(Duration.ofMinutes(2))
+            .build();
+
+    private final Cache<Attempter, Boolean> knownClients = Caffeine.newBuilder()
+            .maximumSize(MAX_ENTRY_COUNT)
+            .expireAfterWrite(Duration.ofDays(30))
+            .build();
+    private final Cache<Attempter, Integer> failureCounts = Caffeine.newBuilder()
+            .maximumSize(MAX_FAILED_CLIENT_COUNT)
+            .expireAfterWrite(Duration.ofDays(1))
+            .build();
+    private final LongSupplier nanoClock;
+
+    GuessThrottle(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    List<Bucket> listBuckets(Attempter attempter) {
+        Bucket own = new Bucket(attempter, FREE_FAILURE_COUNT);
+        if (knownClients.getIfPresent(attempter) != null) {
+            return List.of(own);
+        }
+        Integer failureCount = failureCounts.getIfPresent(attempter);
+        boolean isNew = failureCount == null || failureCount < NEW_CLIENT_FAILURE_COUNT;
+        return List.of(own, new Bucket(new SharedKey(attempter.login(), isNew), SHARED_FREE_FAILURE_COUNT));
+    }
+
+    /** Returns how long an attempt must wait for a token of each bucket. */
+    long computeDelayNanos(List<Bucket> buckets) {
+        long delayNanos = 0;
+        for (Bucket bucket : buckets) {
+            long freeNanos = (bucket.freeFailureCount() - 1) * FAILURE_INTERVAL.toNanos();
+            delayNanos = Math.max(delayNanos, getRemainingNanos(bucket) - freeNanos);
+        }
+        return delayNanos;
+    }
+
+    void chargeAttempt(Attempter attempter, List<Bucket> buckets) {
+        failureCounts.asMap().merge(attempter, 1, Integer::sum);
+        buckets.forEach(bucket -> addNanos(bucket, FAILURE_INTERVAL.toNanos()));
+    }
+
+    void recordSuccess(Attempter attempter, List<Bucket> chargedBuckets) {
+        knownClients.put(attempter, true);
+        failureCounts.invalidate(attempter);
+        chargedBuckets.forEach(bucket -> addNanos(bucket, -FAILURE_INTERVAL.toNanos()));
+    }
+
+    private void addNanos(Bucket bucket, long deltaNanos) {
+        long remainingNanos = getRemainingNanos(bucket) + deltaNanos;
+        if (remainingNanos > 0) {
+            refillNanos.put(bucket.key(), nanoClock.getAsLong() + remainingNanos);
+        } else {
+            refillNanos.invalidate(bucket.key());
+        }
+    }
+
+    private long getRemainingNanos(Bucket bucket) {
+        Long refill = refillNanos.getIfPresent(bucket.key());
+        return refill == null ? 0 : Math.max(0, refill - nanoClock.getAsLong());
+    }
+}
