@@ -2,11 +2,13 @@
 """A rescan trains rspamd's Bayes classifier if autolearning is on. Needs root, Postfix and rspamd.
 
 Trigger: autolearning is turned on after a delivery, and an undo rescans it. The control adds the manual's `learn_condition`.
-Expected: the rescan teaches the classifier nothing. Got: rspamd logs that it has learned the email.
+Expected: the rescan teaches the classifier nothing. Got: it has learned the email.
 """
 
 import argparse
+import contextlib
 import email.utils
+import sqlite3
 import sys
 
 sys.dont_write_bytecode = True
@@ -43,8 +45,9 @@ def find_violation(options: argparse.Namespace) -> str | None:
         relay.start_rspamd()
         cluster.run_undo(rewind_point, "--rescan")
         require_equal(len(relay.list_scan_results()), 2, "number of scans")
-        lines = (relay.directory / "rspamd/rspamd.log").read_text(errors="replace").splitlines()
-        return next((line for line in lines if "learned message as" in line or "autolearn spam" in line), None)
+        with contextlib.closing(sqlite3.connect(relay.directory / "rspamd/spam.sqlite")) as database:
+            [(token_count,)] = database.execute("SELECT count(*) FROM tokens")
+        return f"the rescan added {token_count} tokens to the classifier" if token_count else None
 
 
 if __name__ == "__main__":

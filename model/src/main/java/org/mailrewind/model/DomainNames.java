@@ -1,6 +1,7 @@
 package org.mailrewind.model;
 
 import com.ibm.icu.text.IDNA;
+import com.ibm.icu.util.ICUInputTooLongException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,10 +41,14 @@ public final class DomainNames {
             return domain;
         }
         IDNA.Info info = new IDNA.Info();
-        String ascii = Converter.IDNA_2008
-                .nameToASCII(domain, new StringBuilder(), info)
-                .toString();
-        return info.hasErrors() ? domain : ascii;
+        try {
+            String ascii = Converter.IDNA_2008
+                    .nameToASCII(domain, new StringBuilder(), info)
+                    .toString();
+            return info.hasErrors() ? domain : ascii;
+        } catch (ICUInputTooLongException _) {
+            return domain;
+        }
     }
 
     private static boolean isAscii(String text) {

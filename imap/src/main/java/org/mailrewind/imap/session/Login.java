@@ -105,7 +105,9 @@ public final class Login {
 
     private void compareAccount(Account account) {
         // A rehash changes the hash within an epoch.
-        if (epoch != 0 ? account.getLoginEpoch() != epoch : !account.getPasswordHash().equals(passwordHash)) {
+        if (epoch != 0
+                ? account.getLoginEpoch() != epoch
+                : !account.getPasswordHash().equals(passwordHash)) {
             revoked = true;
         } else if (epoch == 0 && !revoked) {
             epoch = account.getLoginEpoch();

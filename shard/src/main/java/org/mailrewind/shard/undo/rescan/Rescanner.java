@@ -42,6 +42,7 @@ final class Rescanner {
         }
         ScanComparison comparison = new ScanComparison(email, reply);
         comparison.checkContent();
+        comparison.checkSender(input.sender());
         if (onlyRecipient == null) {
             comparison.checkRecipients();
             if (reply.isSpam() && !email.getFirstScan().isSpam()) {

@@ -69,6 +69,10 @@ final class RspamdClient implements AutoCloseable {
                 > MAX_RECIPIENT_BYTES) {
             throw new UnknownInputException("its recipients exceed " + MAX_RECIPIENT_BYTES + " bytes");
         }
+        if (NOT_PRINTABLE_ASCII.matcher(input.sender()).find()) {
+            // rspamd scores the A-label of a sender's domain differently.
+            throw new UnknownInputException("its envelope sender is not ASCII");
+        }
         SmtpClient client = input.client();
         HttpRequest.Builder request = HttpRequest.newBuilder(endpoint)
                 // For this user agent rspamd skips greylisting, rate limits, reputation, neural training and DMARC

@@ -9,9 +9,10 @@ import java.util.stream.Collectors;
 /** Detects, by the symbols that describe a scan's input, that a rescan did not get the input of the first scan. */
 final class ScanComparison {
     private static final String RELAY_COUNT_SYMBOLS = "RCVD_COUNT_\\w+";
+    private static final String SENDER_SYMBOLS = "FROM_N?EQ_ENVFROM";
 
     /** A scan has at most one symbol of each pattern: the number of relays, and whether From is the sender. */
-    private static final List<String> EXCLUSIVE_SYMBOLS = List.of(RELAY_COUNT_SYMBOLS, "FROM_N?EQ_ENVFROM");
+    private static final List<String> EXCLUSIVE_SYMBOLS = List.of(RELAY_COUNT_SYMBOLS, SENDER_SYMBOLS);
 
     private static final List<String> SIGNATURE_PREFIXES = List.of("R_DKIM_", "ARC_");
     private static final List<String> SIGNATURE_FAILURES =
@@ -66,6 +67,20 @@ final class ScanComparison {
                 ? reply.isSpam() && !(reply.score() - drift >= reply.requiredScore())
                 : drift < 0 && first.isSpam() && !reply.isSpam()) {
             throw new UnknownInputException("the age of its Date field can decide the action");
+        }
+    }
+
+    /** The MTA can rewrite the envelope sender after the first scan, as by adding a domain. */
+    void checkSender(String sender) throws UnknownInputException {
+        // One rule inserts the symbols of both patterns, so a scan that ended early has neither.
+        if (!selectSymbols(first.scoresBySymbol(), "FROM_(HAS|NO)_DN").isEmpty()
+                && selectSymbols(first.scoresBySymbol(), SENDER_SYMBOLS).isEmpty()
+                && !selectSymbols(reply.scoresBySymbol(), SENDER_SYMBOLS).isEmpty()) {
+            throw new UnknownInputException("the first scan had no valid envelope sender");
+        }
+        String domain = sender.substring(sender.lastIndexOf('@') + 1);
+        if (!first.senderDomain().isEmpty() && !first.senderDomain().equalsIgnoreCase(domain)) {
+            throw new UnknownInputException("the first scan had an envelope sender at another domain");
         }
     }
 

@@ -210,11 +210,14 @@ class RescanTest {
         isHanging = true;
         try (RspamdClient client = new RspamdClient(getScannerUrl(), Duration.ofMillis(100))) {
             ScanRequest request = new ScanRequest(
-                    "joerg@bücher.example",
+                    "joerg@example.org",
                     new SmtpClient("192.0.2.1", "helo.test", "", "", false),
-                    List.of(ANN),
+                    List.of("joerg@bücher.example"),
                     ByteString.EMPTY);
             assertThatThrownBy(() -> client.scan(request)).hasMessageContaining("no reply within 100 ms");
+            assertThatThrownBy(() -> client.scan(
+                            new ScanRequest("joerg@bücher.example", request.client(), List.of(ANN), ByteString.EMPTY)))
+                    .isInstanceOf(UnknownInputException.class);
         }
     }
 

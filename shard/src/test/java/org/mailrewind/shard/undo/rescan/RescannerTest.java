@@ -173,6 +173,17 @@ class RescannerTest {
                 .startsWith("X-Spam: Yes|");
     }
 
+    @Test
+    void senderThatTheMtaRewroteRejectsTheReply() throws Exception {
+        String reply = "{'action': 'no action', 'symbols': {'FROM_NEQ_ENVFROM': {'score': 0}}}";
+        String stored = RESULT + "FROM_HAS_DN(0.00)[]; FROM_NEQ_ENVFROM(0.00)[a@example.net,s@%s]||";
+
+        assertThat(rescan(stored.formatted("Example.org"), reply)).isEqualTo("|");
+        assertThatThrownBy(() -> rescan(stored.formatted("example.net"), reply)).hasMessageContaining("another domain");
+        assertThatThrownBy(() -> rescan(RESULT + "FROM_HAS_DN(0.00)[]||", reply))
+                .hasMessageContaining("no valid envelope");
+    }
+
     private String getPostedContent() {
         return requests.getLast().content().toStringUtf8().replace("\r\n", "|");
     }
