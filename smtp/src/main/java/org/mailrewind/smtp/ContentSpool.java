@@ -18,6 +18,7 @@ final class ContentSpool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ContentSpool.class);
 
     private final EmailSpool spool;
+    private final ReservedFieldFilter fieldFilter = new ReservedFieldFilter();
     private ByteArrayOutputStream unwritten = new ByteArrayOutputStream(0);
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private boolean needsFile;
@@ -29,6 +30,10 @@ final class ContentSpool implements AutoCloseable {
 
     /** Consumes {@code content}. What does not fit into the spool's heap buffer waits for {@link #flush}. */
     void append(ByteBuffer content) {
+        fieldFilter.filterContent(content, this::appendFiltered);
+    }
+
+    private void appendFiltered(ByteBuffer content) {
         if (!hasFailed && (needsFile || !spool.tryAppendToHeap(content))) {
             needsFile = true;
             byte[] copy = new byte[content.remaining()];

@@ -100,6 +100,21 @@ class SmtpSessionTest extends SmtpFixture {
     }
 
     @Test
+    void headerFieldsOfANoticeAreRenamedEvenAcrossChunks() throws Exception {
+        String first = "X-Mailrewind-Undo: u1\r\nSubject: X-Mailrewind-Undo\nx-MAILREWIND";
+        String second = "-Follow-Up: yes\r\n\r\nX-Mailrewind-Undo: in the body";
+        openSession(SMTP)
+                .send(MAIL, RCPT, "BDAT " + first.length(), first + "BDAT " + (second.length() + 2) + " LAST", second)
+                .expect("250", "250", "250", "250");
+
+        assertThat(shards.listDeliveredEmails())
+                .singleElement()
+                .asString()
+                .contains("\r\nX-Mailrewind_Undo: u1\r\nSubject: X-Mailrewind-Undo\nx-MAILREWIND_Follow-Up: yes\r\n")
+                .endsWith("\r\n\r\nX-Mailrewind-Undo: in the body\r\n");
+    }
+
+    @Test
     void chunksAreStoredVerbatimUnderTheSameFingerprintAsData() throws Exception {
         SmtpTestClient client = openSession(SMTP);
         client.send(MAIL, RCPT, "BDAT " + (EMAIL.length() + 2), EMAIL, RCPT, "DATA", "BDAT 3", ".", "bdat 0 last")

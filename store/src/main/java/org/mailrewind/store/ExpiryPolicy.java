@@ -2,6 +2,7 @@ package org.mailrewind.store;
 
 import java.time.Duration;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
 
@@ -61,7 +62,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
                     case Keys.UID_REDIRECT, Keys.LOCAL_DELETION -> isRedirectExpired(value);
-                    case Keys.FOLLOW_UP -> isOlderThan(value, windowMs);
+                    case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.TRACKED_ID ->
@@ -83,6 +84,17 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
         return isOlderThan(value, windowMs)
                 && (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
                         || new Decoder(value).readVarint() < shard.getHorizonMs());
+    }
+
+    /** The next notice replaces the last and repeats its records, so an undo's rows expire together, after its redirects. */
+    private boolean isFollowUpExpired(byte[] key, byte[] value) {
+        if (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return isOlderThan(value, windowMs);
+        }
+        MailboxId mailbox = new MailboxId(new Decoder(key).readFixed());
+        byte[] status = shard.rows.get(
+                Family.STATE, Keys.of(mailbox, Keys.FOLLOW_UP, Keys.decode(key).readOrdered()));
+        return status == null || isRedirectExpired(status);
     }
 
     private boolean isOlderThan(byte[] value, long ageMs) {

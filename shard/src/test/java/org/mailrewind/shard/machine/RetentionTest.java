@@ -209,6 +209,33 @@ class RetentionTest extends ShardFixture {
     }
 
     @Test
+    void followUpIsReplacedForAsLongAsItsUndoForwardsUids() {
+        shard.deliverMany(2, "Trash");
+        shard.execute(transaction -> transaction.pinHistory(1, 0, Long.MAX_VALUE));
+        MailboxDiff.Builder changes = MailboxDiff.newBuilder();
+        shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
+        new FixedDiff(changes.build()).applyNextPart(shard, 1, new PartBuilder(2));
+        shard.write(Requests.addFlags(select(TRASH, UidSet.of(1)), "\\Deleted"));
+        int noticeCount = shard.listMessages("INBOX").size();
+
+        expireAfter(2 * WINDOW_MS);
+        shard.write(Requests.addFlags(select(TRASH, UidSet.of(2)), "\\Deleted"));
+
+        assertThat(shard.listMessages("INBOX")).hasSize(noticeCount);
+        assertThat(countFollowUpRecords()).isEqualTo(2);
+
+        long position = shard.readMailbox(StoredMailbox::getVersion);
+        shard.execute(transaction -> transaction.pinHistory(1, 0, position));
+        expireAfter(2 * WINDOW_MS);
+        assertThat(countFollowUpRecords()).isZero();
+    }
+
+    private int countFollowUpRecords() {
+        return shard.readMailbox(
+                mailbox -> mailbox.getFollowUps(1).listRecords().size());
+    }
+
+    @Test
     void wallClockJumpReclaimsNothing() {
         shard.write(deliver("discarded"));
         shard.timeMs += Duration.ofDays(365).toMillis();
