@@ -25,8 +25,6 @@ public final class MimePart {
     /** After this many parts, the rest of the email belongs to the last one. */
     public static final int MAX_PART_COUNT = 10_000;
 
-    private static final int PART_OVERHEAD_BYTES = 640;
-
     /** How a part contains others. */
     public enum Kind {
         /** Has no children. */
@@ -71,7 +69,16 @@ public final class MimePart {
      */
     public static MimePart parse(
             ByteBuffer email, DecodingVersion version, IntConsumer headerListener, Runnable progressListener) {
-        return new MimeScanner(email.duplicate(), version, headerListener, progressListener).scanEmail();
+        return new MimeScanner(email.duplicate(), version, headerListener, _ -> {}, progressListener).scanEmail();
+    }
+
+    /** Like {@link #parse(ByteBuffer)}. {@code memory} gets an upper bound of each allocation, and each release as a negative size. */
+    public static MimePart parseMetered(ByteBuffer email, DecodingVersion version, LongConsumer memory) {
+        IntConsumer headerListener = headerBytes -> {
+            memory.accept(estimateTransientBytes(headerBytes));
+            memory.accept(-estimateTransientBytes(headerBytes));
+        };
+        return new MimeScanner(email.duplicate(), version, headerListener, memory, () -> {}).scanEmail();
     }
 
     public Kind getKind() {
@@ -245,12 +252,6 @@ public final class MimePart {
         return getKind() == Kind.LEAF
                 && (getTransferEncoding().equals("base64")
                         || getTransferEncoding().equals("quoted-printable"));
-    }
-
-    /** Returns an upper bound of the heap that a tree keeps for a part whose header block has {@code headerBytes}. */
-    public static long estimateRetainedBytes(int headerBytes) {
-        // The media type and the encoding keep a byte per byte, and the boundary of an open multipart up to five.
-        return PART_OVERHEAD_BYTES + 5L * Math.min(headerBytes, 2 * HeaderField.MAX_STRUCTURED_VALUE_BYTES);
     }
 
     /** Returns an upper bound of the heap that is needed only while such a header block is parsed. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Finds the part boundaries of an email in one forward pass. A delimiter of any enclosing multipart ends a part
@@ -19,6 +20,7 @@ final class MimeScanner {
     private final int limit;
     private final DecodingVersion version;
     private final IntConsumer headerListener;
+    private final LongConsumer retainedMemory;
     private final Runnable progressListener;
     private int comparedLineCount;
 
@@ -33,10 +35,16 @@ final class MimeScanner {
     /** The index in {@code boundaries} of the delimiter at {@code stopIndex}, or {@link #NO_DELIMITER}. */
     private int stopLevel = NO_DELIMITER;
 
-    MimeScanner(ByteBuffer email, DecodingVersion version, IntConsumer headerListener, Runnable progressListener) {
+    MimeScanner(
+            ByteBuffer email,
+            DecodingVersion version,
+            IntConsumer headerListener,
+            LongConsumer retainedMemory,
+            Runnable progressListener) {
         this.version = version;
         this.progressListener = progressListener;
         this.headerListener = headerListener;
+        this.retainedMemory = retainedMemory;
         this.email = email;
         this.limit = email.limit();
     }
@@ -52,6 +60,7 @@ final class MimeScanner {
         headerListener.accept(headerEnd - start);
         progressListener.run();
         PartHeader header = PartHeader.parse(email, start, headerEnd, inDigest, mayNest, version);
+        retainedMemory.accept(header.estimateRetainedBytes() + (email.hasArray() ? 0 : headerEnd - start));
         return switch (header.kind()) {
             case MULTIPART -> scanMultipart(header, depth);
             case MESSAGE -> {

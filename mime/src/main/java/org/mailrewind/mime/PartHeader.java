@@ -27,6 +27,7 @@ record PartHeader(
         boolean isUtf7,
         DecodingVersion version,
         String transferEncoding) {
+    private static final int PART_OVERHEAD_BYTES = 640;
     private static final ParameterizedValue TEXT = new ParameterizedValue("text/plain", List.of());
     private static final ParameterizedValue MESSAGE = new ParameterizedValue("message/rfc822", List.of());
     private static final ParameterizedValue OPAQUE = new ParameterizedValue("application/octet-stream", List.of());
@@ -77,6 +78,16 @@ record PartHeader(
                 charset != null && Utf7.hasName(charset) && version.isAtLeast(DecodingVersion.RELEASE_0_3),
                 version,
                 encoding.isEmpty() ? "7bit" : encoding);
+    }
+
+    /** Returns an upper bound of the heap that a tree keeps for the part, if the email's buffer has an array. */
+    long estimateRetainedBytes() {
+        // The boundary of an open multipart is kept as UTF-16 and as UTF-8.
+        return PART_OVERHEAD_BYTES
+                + type.length()
+                + subtype.length()
+                + transferEncoding.length()
+                + (boundary == null ? 0 : 5L * boundary.length());
     }
 
     private static MimePart.Kind classify(String mediaType, String encoding) {

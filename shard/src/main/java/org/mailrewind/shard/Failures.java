@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.store.kv.StorageException;
@@ -40,6 +41,10 @@ final class Failures {
                 }
                 case OverloadedException _ -> {
                     return create(FailureCode.FAILURE_CODE_OVERLOADED, message);
+                }
+                case MemoryMeter.LimitExceededException _ -> {
+                    LOG.warn("Refusing a request: {}", message);
+                    return create(FailureCode.FAILURE_CODE_LIMIT_EXCEEDED, message);
                 }
                 case IllegalArgumentException _ -> {
                     return create(FailureCode.FAILURE_CODE_INVALID_ARGUMENT, message);

@@ -274,15 +274,7 @@ final class Evaluation {
     }
 
     private MimePart parseEmail(ByteBuffer email) {
-        return MimePart.parse(
-                email,
-                version,
-                headerBytes -> {
-                    addMemory(
-                            MimePart.estimateRetainedBytes(headerBytes) + MimePart.estimateTransientBytes(headerBytes));
-                    addMemory(-MimePart.estimateTransientBytes(headerBytes));
-                },
-                () -> {});
+        return MimePart.parseMetered(email, version, this::addMemory);
     }
 
     /** Body transforms that select the same part share one copy of its text. */

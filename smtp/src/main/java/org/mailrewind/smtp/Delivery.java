@@ -161,8 +161,11 @@ final class Delivery {
         return runConcurrently(groups, maxGroupsInFlight, this::storeGroup)
                 .thenCompose(_ -> runConcurrently(listCopiesToComplete(), MAX_REQUESTS_IN_FLIGHT, this::completeCopy))
                 .thenApply(_ -> {
-                    copies.forEach(
-                            copy -> server.metrics().recordDelivery(copy.outcome, System.nanoTime() - startNanos));
+                    // A full mailbox or a refused header is no failure of the service.
+                    copies.stream()
+                            .filter(copy -> copy.refusal.equals(Reply.UNAVAILABLE))
+                            .forEach(copy ->
+                                    server.metrics().recordDelivery(copy.outcome, System.nanoTime() - startNanos));
                     return server.dialect() == SmtpDialect.SMTP ? decideSmtpReply() : decideLmtpReplies();
                 });
     }
@@ -362,6 +365,9 @@ final class Delivery {
 
     private Result decideSmtpReply() {
         if (copies.stream().allMatch(copy -> copy.outcome.isDurable())) {
+            if (transaction.hasDeferredRecipient()) {
+                server.quotaDeferrals().endDeferrals(transaction);
+            }
             return new Result(List.of(createAcceptance(copies.getFirst())), false);
         }
         boolean nothingStored = copies.stream().allMatch(copy -> copy.outcome == DeliveryOutcome.NOT_STORED);
@@ -373,7 +379,7 @@ final class Delivery {
         copies.stream()
                 .filter(copy -> copy.refusal.equals(Reply.OVER_QUOTA))
                 .flatMap(copy -> copy.envelopeAddresses.stream())
-                .forEach(address -> server.quotaDeferrals().addDeferral(sender, address));
+                .forEach(address -> server.quotaDeferrals().addDeferral(transaction, address));
         return new Result(List.of(), true);
     }
 

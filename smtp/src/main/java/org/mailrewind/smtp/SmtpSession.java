@@ -176,7 +176,7 @@ final class SmtpSession {
             if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
                 return CompletableFuture.completedFuture(TOO_MANY_RECIPIENTS);
             }
-            if (server.quotaDeferrals().takeDeferral(current.getSender(), path.address())) {
+            if (server.quotaDeferrals().isDeferred(current, path.address())) {
                 return CompletableFuture.completedFuture(new Refusal(Reply.OVER_QUOTA));
             }
             // Without SIZE, asking for one byte refuses only a full mailbox.
@@ -199,7 +199,7 @@ final class SmtpSession {
                 }
             }
             case Refusal refusal -> {
-                if (refusal.reply().equals(Reply.UNAVAILABLE)) {
+                if (refusal.reply().equals(Reply.UNAVAILABLE) || refusal.equals(NO_MEMORY_FOR_RECIPIENT)) {
                     server.metrics().recordDelivery(DeliveryOutcome.NOT_STORED, 0);
                 }
                 current.recordRecipientRefusal(refusal.reply());
@@ -257,6 +257,9 @@ final class SmtpSession {
     private void answerContent(MailTransaction current, String name) {
         Reply refusal = current.getRefusal();
         if (refusal != null) {
+            if (refusal.equals(Reply.NO_SPOOL_SPACE)) {
+                current.getRecipients().forEach(_ -> server.metrics().recordDelivery(DeliveryOutcome.NOT_STORED, 0));
+            }
             int replyCount = isLmtp() ? current.getRecipients().size() : 1;
             resetTransaction();
             for (int index = 0; index < replyCount; index++) {

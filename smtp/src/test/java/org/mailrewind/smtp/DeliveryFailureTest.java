@@ -239,7 +239,9 @@ class DeliveryFailureTest extends SmtpFixture {
 
         startData(client, "small", "bob", "tiny").send(ANONYMOUS_EMAIL, ".").expectClose();
         assertThat(shards.listRequests(COMPLETE_DELIVERY)).hasSize(1);
-        SmtpTestClient retry = connect().send("EHLO a", MAIL).expect("250", "250");
+        SmtpTestClient retry = connect().send("EHLO a").expect("250");
+        retry.send(MAIL + " SIZE=9", "RCPT TO:<small@example.com>", "RSET").expect("250", "250", "250");
+        retry.send(MAIL, "RCPT TO:<small@example.com>", "RSET", MAIL).expect("250", "452", "250", "250");
         retry.send("RCPT TO:<small@example.com>", "RCPT TO:<bob@example.com>", "RCPT TO:<tiny@example.com>", "DATA")
                 .expect("452 4.2.2", "250", "452 4.2.2", "354");
         retry.send(ANONYMOUS_EMAIL, ".").expect("250");

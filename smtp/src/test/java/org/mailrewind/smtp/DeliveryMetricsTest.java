@@ -26,4 +26,18 @@ class DeliveryMetricsTest extends SmtpFixture {
                         .count())
                 .isEqualTo(1);
     }
+
+    @Test
+    void emailWithoutSpoolSpaceCountsForEachRecipient() throws Exception {
+        SmtpOptions options = SmtpOptions.defaults("mx.example.com", spoolDirectory.resolve("missing"));
+        startData(openSession(SmtpDialect.SMTP, options), "a", "b")
+                .send("x".repeat(500_000), ".")
+                .expect("452 4.3.1");
+
+        assertThat(registry.get("mailrewind.smtp.deliveries")
+                        .tag("outcome", "not_stored")
+                        .timer()
+                        .count())
+                .isEqualTo(2);
+    }
 }
