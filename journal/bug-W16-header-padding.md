@@ -3,12 +3,12 @@
 - **Found by:** the developers, as a documented limit. An independent tester (a model), area `limits`, showed it.
 - **Symptom:** with 600 KB of other fields before `X-Spam: Yes`, an email went to INBOX instead of Junk.
 - **Cause:** tests see 512 KiB of a header block, which bounds the objects that one email can produce.
-- **Fix:** if the active filter tests any header field, the leader refuses an email with a field beyond that size, and the sender gets 552.
+- **Fix:** the leader refuses an email if a field that the active filter may test ends beyond that size, and the sender gets 552.
   Nothing is logged, so it needs no feature level. A front-end of release 0.2.0 answers 451.
 - **Rejected:** a higher limit only moves the threshold, and the index needs up to 32 bytes per byte of header. Refusing in the front-end,
   whatever the filter, was built first; it bounced mail that no filter could misjudge.
 - **Cost:** such an email is bounced.
-- **What remains:** an undo or `filter test` sees 512 KiB of an email that was accepted before this fix, or under a filter without header tests.
+- **What remains:** an undo or `filter test` sees 512 KiB of an email that was accepted before this fix, or under a filter that did not test that field.
   Replay reads header fields from columns and from a stored block of at most 1 MiB, and cannot refuse mail that has had its 250.
   `header_padding_evades_repair.py` shows it.
 - **Tests:** `ShardHostTest.emailWithAFieldThatTheFilterWouldNotSeeIsRefused` and

@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** A lenient single-pass parser for RFC 5322 address lists, including the obsolete forms of section 4.4. */
 final class AddressParser {
     private static final int END = -1;
+    private static final int ELEMENTS_PER_PROGRESS_CALL = 256;
     private static final boolean[] ATOM_DELIMITERS = listAtomDelimiters();
 
     private final byte[] bytes;
     private final int end;
     private final Charset charset;
+    private final Runnable progressListener;
+    private int elementCount;
     private int index;
 
     /** The token under construction, which is never longer than the input. */
@@ -24,7 +27,8 @@ final class AddressParser {
     private boolean isInGroup;
     private boolean isAtGroupEnd;
 
-    private AddressParser(ByteRange value, Charset charset) {
+    private AddressParser(ByteRange value, Charset charset, Runnable progressListener) {
+        this.progressListener = progressListener;
         this.charset = charset;
         bytes = value.getArray();
         index = value.getStart();
@@ -34,7 +38,12 @@ final class AddressParser {
 
     /** The stream is lazy, because the objects for a list can be 50 times as large as its bytes. */
     static Stream<Address> parse(ByteRange value, Charset charset) {
-        return Stream.generate(new AddressParser(value, charset)::readElement).takeWhile(Objects::nonNull);
+        return parse(value, charset, () -> {});
+    }
+
+    static Stream<Address> parse(ByteRange value, Charset charset, Runnable progressListener) {
+        return Stream.generate(new AddressParser(value, charset, progressListener)::readElement)
+                .takeWhile(Objects::nonNull);
     }
 
     static Stream<Address.Mailbox> selectMailboxes(Stream<Address> addresses) {
@@ -90,6 +99,9 @@ final class AddressParser {
     /** Returns null at the end of the list. */
     private @Nullable Address readElement() {
         while (index < end && !isAtGroupEnd) {
+            if (elementCount++ % ELEMENTS_PER_PROGRESS_CALL == 0) {
+                progressListener.run();
+            }
             comment = null;
             int start = index;
             String phrase = readWords(false);

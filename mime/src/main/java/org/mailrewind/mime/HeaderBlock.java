@@ -51,21 +51,6 @@ public final class HeaderBlock {
         return lineStart == email.position() || email.get(lineStart - 1) == '\n';
     }
 
-    /** Returns whether a field of the header block may end after the first {@code maxBytes} bytes of {@code email}. */
-    public static boolean hasFieldBeyond(ByteBuffer email, int maxBytes) {
-        int end = email.remaining() > maxBytes ? findEnd(email) : 0;
-        if (end - email.position() <= maxBytes) {
-            return false;
-        }
-        HeaderCursor cursor = of(email.slice(email.position(), maxBytes + 1)).openCursor();
-        while (cursor.advance()) {
-            if (cursor.getEndOffset() > maxBytes) {
-                return true;
-            }
-        }
-        return Bytes.find(email, email.position() + maxBytes, end, ':') < end;
-    }
-
     static boolean isBlankLine(ByteBuffer email, int lineStart, int lineFeed) {
         return lineFeed == lineStart || (lineFeed == lineStart + 1 && email.get(lineStart) == '\r');
     }
@@ -107,9 +92,12 @@ public final class HeaderBlock {
         return streamStructuredFields(name).flatMap(HeaderField::parseMailboxes);
     }
 
-    /** Like {@link #parseMailboxes} without its limit, with groups and one char per byte, which preserves any charset. */
-    public Stream<Address> parseRawAddresses(String name) {
-        return streamFields(name).flatMap(HeaderField::parseRawAddresses);
+    /**
+     * Like {@link #parseMailboxes} without its limit, with groups and one char per byte, which preserves any charset.
+     * {@code progressListener} runs between the elements of a list, which may be empty.
+     */
+    public Stream<Address> parseRawAddresses(String name, Runnable progressListener) {
+        return streamFields(name).flatMap(field -> field.parseRawAddresses(progressListener));
     }
 
     private Stream<HeaderField> streamStructuredFields(String name) {

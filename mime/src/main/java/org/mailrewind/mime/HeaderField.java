@@ -135,8 +135,8 @@ public final class HeaderField {
         return AddressParser.selectMailboxes(parseAddresses());
     }
 
-    Stream<Address> parseRawAddresses() {
-        return AddressParser.parse(unfoldValue(), ISO_8859_1);
+    Stream<Address> parseRawAddresses(Runnable progressListener) {
+        return AddressParser.parse(unfoldValue(), ISO_8859_1, progressListener);
     }
 
     /** Returns the date with the offset that the field gives, or null if the value is not a date. */

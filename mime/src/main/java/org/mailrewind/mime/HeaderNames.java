@@ -43,6 +43,10 @@ public final class HeaderNames {
         return Arrays.stream(names).map(name -> new String(name, US_ASCII)).toList();
     }
 
+    public boolean contains(String name) {
+        return !name.isEmpty() && findSlot(name.getBytes(US_ASCII), 0, name.length()) != ABSENT;
+    }
+
     public int getSlotCount() {
         return names.length;
     }

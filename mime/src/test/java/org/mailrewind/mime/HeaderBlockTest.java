@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,7 +122,7 @@ class HeaderBlockTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        Optional<Address> first = block.parseRawAddresses("From").findFirst();
+        Optional<Address> first = block.parseRawAddresses("From", () -> {}).findFirst();
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L * header.length);
         assertThat(first).contains(new Mailbox(null, null, "a", ""));
@@ -134,5 +136,14 @@ class HeaderBlockTest {
 
         assertThat(pieces.stream().mapToInt(String::length).max().orElseThrow()).isLessThanOrEqualTo(128 * 1024);
         assertThat(String.join("", pieces).equals(field.decodeText())).isTrue();
+    }
+
+    @Test
+    void longListWithoutAddressesReportsProgress() {
+        AtomicInteger callCount = new AtomicInteger();
+        HeaderBlock block = HeaderBlock.of(("From: " + ",".repeat(100_000)).getBytes(StandardCharsets.UTF_8));
+
+        assertThat(block.parseRawAddresses("From", callCount::incrementAndGet)).isEmpty();
+        assertThat(callCount).hasValueGreaterThan(100);
     }
 }

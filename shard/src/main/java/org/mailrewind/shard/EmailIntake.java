@@ -155,7 +155,7 @@ final class EmailIntake {
         IncomingEmail email = new IncomingEmail(content, () -> mailbox.get().getEmails());
         command.setEmail(email.summarize());
         if (command.getRequest().hasDeliver()) {
-            if (filter.getScript().readsHeader() && email.hasFieldBeyond(SieveScript.MAX_HEADER_BYTES)) {
+            if (email.hasFieldBeyond(SieveScript.MAX_HEADER_BYTES, filter.getScript()::mayReadField)) {
                 throw new RefusedException(
                         FailureCode.FAILURE_CODE_LIMIT_EXCEEDED,
                         "the filter would not see the header fields beyond " + SieveScript.MAX_HEADER_BYTES + " bytes");

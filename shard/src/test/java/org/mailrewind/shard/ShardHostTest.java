@@ -170,11 +170,11 @@ class ShardHostTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"X-Spam: Yes", " folded"})
+    @ValueSource(strings = {"X-Spam: Yes", "x-spam  : Yes", " folded"})
     void emailWithAFieldThatTheFilterWouldNotSeeIsRefused(String hiddenLine) {
-        String padding = "X: " + "x".repeat(SieveScript.MAX_HEADER_BYTES - "X: \r\n".length()) + "\r\n";
+        String padding = "X-Spam: " + "x".repeat(SieveScript.MAX_HEADER_BYTES - "X-Spam: \r\n".length()) + "\r\n";
         call(createDelivery("unfiltered", padding + hiddenLine + "\r\n\r\n"));
-        activateFilter(1, "if exists \"X-Spam\" { discard; }");
+        activateFilter(1, "if header :is \"X-Spam\" \"Yes\" { discard; }");
 
         assertRefused(
                 createDelivery("padded", padding + hiddenLine + "\r\n\r\n"), FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
@@ -182,7 +182,8 @@ class ShardHostTest {
                 createDelivery("beyond the stored header", "no field\r\n".repeat(120_000) + "X-Spam: Yes\r\n\r\n"),
                 FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
         call(createDelivery("at the limit", padding + "no field\r\n\r\n" + hiddenLine));
-        assertThat(countMessages("INBOX")).isEqualTo(2);
+        call(createDelivery("no blank line", "Subject: log\r\n" + "12:00:01 started\r\n".repeat(70_000)));
+        assertThat(countMessages("INBOX")).isEqualTo(3);
     }
 
     private MailboxRequest.Builder createDelivery(String fingerprint, String email) {

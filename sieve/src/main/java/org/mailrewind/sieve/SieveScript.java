@@ -158,9 +158,9 @@ public final class SieveScript {
         return readsBody;
     }
 
-    /** Whether a test reads a field of the email's header block. */
-    public boolean readsHeader() {
-        return plan.readsAnyHeader() || plan.getHeaderNames().getSlotCount() > 0;
+    /** Whether a test may read the header fields named {@code name}. */
+    public boolean mayReadField(String name) {
+        return plan.readsAnyHeader() || plan.getHeaderNames().contains(name);
     }
 
     /** Whether the script has a {@code mailboxexists} test. If not, {@link SieveInput#folderExists} is never called. */

@@ -75,7 +75,7 @@ public enum Attribute implements FetchItem {
                         .write(ObjectIds.formatEmailId(message.getEmailId()))
                         .write(")");
             case THREADID -> writer.write("NIL");
-            case ENVELOPE -> EnvelopeWriter.write(writer, email.getHeaders());
+            case ENVELOPE -> EnvelopeWriter.write(writer, email.getHeaders(), email::yieldIfDue);
             case BODY, BODYSTRUCTURE ->
                 new BodyStructureWriter(writer, this == BODYSTRUCTURE, email.usesImap4rev2(), email::yieldIfDue)
                         .write(email.getStructure());

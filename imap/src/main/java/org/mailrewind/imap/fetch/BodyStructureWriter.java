@@ -79,7 +79,7 @@ final class BodyStructureWriter {
                 .write(part.getEnd() - part.getBodyStart());
         if (enclosesEmail && !opaque) {
             MimePart enclosed = part.getChildren().getFirst();
-            EnvelopeWriter.write(writer.write(" "), enclosed.getHeaders());
+            EnvelopeWriter.write(writer.write(" "), enclosed.getHeaders(), progressListener);
             writer.write(" ");
             write(enclosed);
         }

@@ -15,12 +15,12 @@ final class EnvelopeWriter {
 
     private EnvelopeWriter() {}
 
-    static void write(ResponseWriter writer, HeaderBlock headers) {
+    static void write(ResponseWriter writer, HeaderBlock headers, Runnable progressListener) {
         writer.write("(").writeString(findValue(headers, "Date")).write(" ").writeString(findValue(headers, "Subject"));
         for (String name : List.of("From", "Sender", "Reply-To", "To", "Cc", "Bcc")) {
             boolean defaultsToFrom = name.equals("Sender") || name.equals("Reply-To");
-            if (!writeAddresses(writer, headers, name)
-                    && !(defaultsToFrom && writeAddresses(writer, headers, "From"))) {
+            if (!writeAddresses(writer, headers, name, progressListener)
+                    && !(defaultsToFrom && writeAddresses(writer, headers, "From", progressListener))) {
                 writer.write(" NIL");
             }
         }
@@ -34,9 +34,10 @@ final class EnvelopeWriter {
     }
 
     /** Holds one address at a time, because the output may block. Writes nothing and returns false if there is none. */
-    private static boolean writeAddresses(ResponseWriter writer, HeaderBlock headers, String name) {
+    private static boolean writeAddresses(
+            ResponseWriter writer, HeaderBlock headers, String name, Runnable progressListener) {
         boolean[] hasAddress = {false};
-        headers.parseRawAddresses(name).forEach(address -> {
+        headers.parseRawAddresses(name, progressListener).forEach(address -> {
             writer.write(hasAddress[0] ? "" : " (");
             hasAddress[0] = true;
             switch (address) {

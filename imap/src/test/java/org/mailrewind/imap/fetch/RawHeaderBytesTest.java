@@ -18,7 +18,7 @@ class RawHeaderBytesTest {
                 MimePart.parse(ByteBuffer.wrap(email.replace("NAME", name).getBytes(charset)));
         String literal = "{" + name.getBytes(charset).length + "}\r\n" + name;
 
-        assertThat(ResponseWriter.encode(writer -> EnvelopeWriter.write(writer, part.getHeaders())))
+        assertThat(ResponseWriter.encode(writer -> EnvelopeWriter.write(writer, part.getHeaders(), () -> {})))
                 .asString(charset)
                 .contains(literal + " NIL \"a\"", literal + " NIL \"b\"");
         assertThat(ResponseWriter.encode(writer -> new BodyStructureWriter(writer, true, false, () -> {}).write(part)))

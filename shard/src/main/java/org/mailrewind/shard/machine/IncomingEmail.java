@@ -5,6 +5,7 @@ import static org.mailrewind.client.EmailUploader.CHUNK_SIZE_BYTES;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -12,6 +13,7 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.LateFieldDetector;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.store.EmailTable;
@@ -114,9 +116,19 @@ public final class IncomingEmail {
         return header;
     }
 
-    /** Returns whether a header field may end after the first {@code maxBytes} bytes. */
-    public boolean hasFieldBeyond(int maxBytes) {
-        return headerSizeBytes > header.length || HeaderBlock.hasFieldBeyond(ByteBuffer.wrap(header), maxBytes);
+    /** Returns whether a header field with a selected name ends after the first {@code maxBytes} bytes. */
+    public boolean hasFieldBeyond(int maxBytes, Predicate<String> isSelectedName) {
+        if (headerSizeBytes <= maxBytes) {
+            return false;
+        }
+        LateFieldDetector detector = new LateFieldDetector(maxBytes, isSelectedName);
+        for (int start = 0; start < headerSizeBytes; start += CHUNK_SIZE_BYTES) {
+            ByteString piece = read(start, Math.min(headerSizeBytes, start + CHUNK_SIZE_BYTES));
+            if (detector.scanPiece(piece.asReadOnlyByteBuffer())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public EmailSource openSource() {
