@@ -81,6 +81,9 @@ public interface RaftNode extends AutoCloseable {
      */
     default void setProposalGuard(Function<BooleanSupplier, Optional<String>> guard) {}
 
+    /** Applies the whole log of a stopped group to its state, and calls {@link StateMachine#keepDiscardedState}. Blocks. */
+    default void keepDiscardedState(String groupId, StateMachine<?, ?> stateMachine) throws IOException {}
+
     /** Makes the bytes that the state machines have yet to write to their files count against the disk reserve. */
     default void setUnflushedBytesProbe(LongSupplier probe) {}
 

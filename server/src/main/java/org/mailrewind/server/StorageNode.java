@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
 import org.mailrewind.coordinator.node.ShardReplicas;
@@ -148,6 +149,11 @@ final class StorageNode {
         @Override
         public void prepareDiscard(DiscardHistoryRequest request) {
             host.setLeaderHistory(request.getGroup(), request.getIsComplete(), request.getLeaderGapsList());
+        }
+
+        @Override
+        public void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
+            host.keepUnsharedMail(shard, leaderGaps);
         }
 
         @Override

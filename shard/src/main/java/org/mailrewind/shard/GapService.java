@@ -14,6 +14,7 @@ import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DiscardedHistory;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.Repair;
@@ -46,6 +47,7 @@ final class GapService {
     private static final int MAX_REPORTED_SNAPSHOT_COUNT = 1_000;
 
     private final ShardReplica replica;
+    private final Proposer gapProposer;
     private final WorkerPool pool;
     private final AtomicBoolean isSubmitting = new AtomicBoolean();
 
@@ -59,7 +61,12 @@ final class GapService {
     private volatile CatchUpStage stage = CatchUpStage.COMPLETE;
     private volatile boolean isRecoveryComplete;
 
-    GapService(ShardReplica replica, WorkerPool pool) {
+    /** The disks have refused a gap that only skips identifiers, which no read can use up. */
+    private volatile boolean isReadOnly;
+
+    /** The replica's own proposer refuses all commands until {@code gapProposer} has logged a due gap. */
+    GapService(ShardReplica replica, Proposer gapProposer, WorkerPool pool) {
+        this.gapProposer = gapProposer;
         this.replica = replica;
         this.pool = pool;
     }
@@ -79,6 +86,7 @@ final class GapService {
 
     void onLeaderStop() {
         term = 0;
+        isReadOnly = false;
         isRecoveryComplete = false;
     }
 
@@ -103,6 +111,11 @@ final class GapService {
                 && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
+    /** Returns whether this leader serves reads although its gap is due. */
+    boolean isReadOnly() {
+        return isReadOnly && isGapDue();
+    }
+
     private long getLastGapTerm() {
         List<HistoryGap> current = gaps;
         return current.isEmpty() ? 0 : current.getLast().term();
@@ -112,7 +125,12 @@ final class GapService {
     void submitGapIfDue() {
         boolean renewsUidValidity = Epochs.isRecoveryBetween(getLastGapTerm(), term) && !isRecoveryComplete;
         if (isGapDue() && isSubmitting.compareAndSet(false, true)) {
-            var _ = submitGap(renewsUidValidity).whenComplete((_, _) -> isSubmitting.set(false));
+            var _ = submitGap(renewsUidValidity).whenComplete((_, failure) -> {
+                isReadOnly = !renewsUidValidity
+                        && failure != null
+                        && Failures.classify(failure).getCode() == FailureCode.FAILURE_CODE_DISK_FULL;
+                isSubmitting.set(false);
+            });
         }
     }
 
@@ -123,8 +141,8 @@ final class GapService {
                 .setLastTimeMs(startTimeMs)
                 .setRenewsUidValidity(renewsUidValidity)
                 .setSeed(ThreadLocalRandom.current().nextLong());
-        return replica.getProposer()
-                .submit(Command.newBuilder().setRecordGap(gap))
+        return gapProposer
+                .submit(Command.newBuilder().setRecordGap(gap).build(), Proposer.Priority.READ, null)
                 .thenAccept(isAdded -> {
                     if (isAdded.equals(true)) {
                         LOG.warn(
@@ -193,9 +211,10 @@ final class GapService {
         List<HistoryGap> laterGaps = gaps.stream()
                 .filter(gap -> gap.term() > history.getLastLogTerm())
                 .toList();
-        boolean isCovered = !laterGaps.isEmpty()
-                && (history.getLastLogIndex() <= laterGaps.getFirst().lastIndex()
-                        || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity));
+        boolean isCovered = history.getLastLogIndex() == 0
+                || (!laterGaps.isEmpty()
+                        && (history.getLastLogIndex() <= laterGaps.getFirst().lastIndex()
+                                || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity)));
         ControlResponse.Builder response = ControlResponse.newBuilder();
         gaps.forEach(gap -> response.addGaps(toProto(gap)));
         return isCovered ? completedFuture(response.build()) : submitGap(true).thenApply(_ -> response.build());

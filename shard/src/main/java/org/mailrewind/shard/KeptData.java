@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.raft.wal.DurableFiles;
@@ -21,9 +22,14 @@ record KeptData(Path shardsDirectory) {
     /** A survivor's last entries can be ones that it logged as a deposed leader, and that the group had replaced. */
     private static final Duration UNCOMMITTED_PERIOD = Duration.ofSeconds(5);
 
-    /** The history that replaces a replica's. It is complete if it has every acknowledged entry of that replica. */
-    record LeaderHistory(boolean isComplete, List<Gap> gaps) {
-        static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of());
+    /**
+     * The history that replaces a replica's.
+     *
+     * @param isComplete whether it has every acknowledged entry of that replica
+     * @param isMove whether the replica has merely moved, so that nothing but a gap shows a loss
+     */
+    record LeaderHistory(boolean isComplete, List<Gap> gaps, boolean isMove) {
+        static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of(), false);
     }
 
     private Path getRoot() {
@@ -41,22 +47,29 @@ record KeptData(Path shardsDirectory) {
     /** Writes the mail of a replica that {@code leader} may lack. A repeat for the same state completes the same files. */
     void keepMail(int shard, ShardReader state, LeaderHistory leader, long minFreeBytes) throws IOException {
         Path directory = getRoot().resolve(ShardReplica.getGroupId(shard) + "-mail-" + state.getTimeMs());
-        long position = findSharedPosition(state, leader.gaps());
+        long position = findSharedPosition(state, leader);
         long count = new MaildirDump(directory, minFreeBytes).writeEmailsAfter(state, position);
         if (count > 0) {
             LOG.warn("Shard {} keeps {} messages of its discarded history in {}", shard, count, directory);
         }
     }
 
+    static List<Gap> listGaps(ShardReader state) {
+        return state.listGaps().stream().map(GapService::toProto).toList();
+    }
+
     /** The histories part at the first gap that only one of them has. */
-    private static long findSharedPosition(ShardReader state, List<Gap> leaderGaps) {
-        List<Gap> ownGaps = state.listGaps().stream().map(GapService::toProto).toList();
-        long sharedMs = Stream.concat(ownGaps.stream(), leaderGaps.stream())
-                .filter(gap -> !ownGaps.contains(gap) || !leaderGaps.contains(gap))
-                .mapToLong(gap -> gap.getLastTimeMs() - UNCOMMITTED_PERIOD.toMillis())
-                .min()
-                .orElse(0);
-        return leaderGaps.isEmpty() || sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
+    private static long findSharedPosition(ShardReader state, LeaderHistory leader) {
+        List<Gap> ownGaps = listGaps(state);
+        OptionalLong lastSharedMs = Stream.concat(ownGaps.stream(), leader.gaps().stream())
+                .filter(gap -> !ownGaps.contains(gap) || !leader.gaps().contains(gap))
+                .mapToLong(Gap::getLastTimeMs)
+                .min();
+        if (leader.isMove() && state.getTimeMs() <= lastSharedMs.orElse(Long.MAX_VALUE)) {
+            return state.getPosition();
+        }
+        long sharedMs = lastSharedMs.orElse(0) - UNCOMMITTED_PERIOD.toMillis();
+        return leader.gaps().isEmpty() || sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
     }
 
     /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */

@@ -11,15 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class MaildirDump {
     private static final Logger LOG = LoggerFactory.getLogger(MaildirDump.class);
     private static final int ACCOUNT_PAGE_SIZE = 1024;
+    private static final String DISCARDED_SUFFIX = ".discarded";
     private static final int MAX_FILE_NAME_LENGTH = 255;
 
     private final Path root;
@@ -63,20 +67,47 @@ final class MaildirDump {
         }
         String name = URLEncoder.encode(account.address(), UTF_8).replace("%40", "@");
         Path maildir = root.resolve(
-                name.length() <= MAX_FILE_NAME_LENGTH ? name : account.id().toString());
+                name.length() + DISCARDED_SUFFIX.length() <= MAX_FILE_NAME_LENGTH
+                        ? name
+                        : account.id().toString());
         for (Folder folder : mailbox.getFolders().listAll()) {
             mailbox.getMessages().visit(folder.getId(), 1, Folder.MAX_UID, message -> {
                 if (message.id().getPosition() > position) {
                     skipIfDamaged(
                             "email " + message.emailId() + " of " + account.address(),
-                            () -> writeMessage(mailbox, message, maildir, folder.getName()));
+                            () -> writeEmail(
+                                    mailbox,
+                                    message.emailId(),
+                                    message.uid(),
+                                    message.flags(),
+                                    maildir,
+                                    folder.getName()));
                 }
                 return true;
             });
         }
+        writeDiscardedEmails(mailbox, position, maildir.resolveSibling(maildir.getFileName() + DISCARDED_SUFFIX));
     }
 
-    private void writeMessage(StoredMailbox mailbox, StoredMessage message, Path maildir, String folderName) {
+    /** No undo can restore these any more, and the filter may have been wrong. */
+    private void writeDiscardedEmails(StoredMailbox mailbox, long position, Path maildir) {
+        try (HistoryCursor history = mailbox.getHistory().open(position)) {
+            history.forEachRemaining(record -> {
+                EmailId id = new EmailId(record.getPosition());
+                StoredEmail email =
+                        record.getVerb().hasDeliver() ? mailbox.getEmails().find(id) : null;
+                if (email != null && email.usage().discarded()) {
+                    skipIfDamaged(
+                            "email " + id,
+                            () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), maildir, "INBOX"));
+                }
+            });
+        }
+    }
+
+    private void writeEmail(
+            StoredMailbox mailbox, EmailId id, long uid, FlagSet flags, Path maildir, String folderName) {
+        StoredEmail email = mailbox.getEmails().get(id);
         try {
             Path directory = maildir.resolve(getDirectoryName(folderName));
             for (Path folder : List.of(maildir, directory)) {
@@ -84,18 +115,18 @@ final class MaildirDump {
                 DurableFiles.createDirectories(folder.resolve("cur"));
             }
             long freeBytes = Files.getFileStore(directory).getUsableSpace();
-            if (freeBytes - message.sizeBytes() < minFreeBytes) {
+            if (freeBytes - email.sizeBytes() < minFreeBytes) {
                 throw new IOException("only " + freeBytes + " bytes are free for the mail that is kept in " + root);
             }
             Path messages = directory.resolve("cur");
             Path temporary = directory.resolve(".unfinished");
-            ByteString content = mailbox.getEmails().readWhole(message.emailId());
+            ByteString content = mailbox.getEmails().readWhole(id);
             try (OutputStream output = Files.newOutputStream(temporary)) {
                 content.writeTo(output);
             }
-            Files.setLastModifiedTime(temporary, FileTime.fromMillis(message.internalDateMs()));
+            Files.setLastModifiedTime(temporary, FileTime.fromMillis(email.internalDateMs()));
             DurableFiles.sync(temporary);
-            Files.move(temporary, messages.resolve(getFileName(message)), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(temporary, messages.resolve(getFileName(id, email, uid, flags)), StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(messages);
             messageCount++;
         } catch (IOException e) {
@@ -111,10 +142,12 @@ final class MaildirDump {
         return folderName.matches("[A-Za-z0-9 /_-]{1,254}") ? "." + folderName.replace('/', '.') : ".Recovered";
     }
 
-    private static String getFileName(StoredMessage message) {
-        return TimeUnit.MILLISECONDS.toSeconds(Math.max(0, message.internalDateMs())) + "." + message.id() + ":2,"
-                + (Flags.hasAny(message.flags(), Flags.FLAGGED) ? "F" : "")
-                + (Flags.hasAny(message.flags(), Flags.SEEN) ? "S" : "");
+    /** The format of an export, by which an import finds the email in any folder. */
+    private static String getFileName(EmailId id, StoredEmail email, long uid, FlagSet flags) {
+        return Instant.ofEpochMilli(email.internalDateMs()).getEpochSecond() + "." + id + "U" + uid + ".mailrewind,S="
+                + email.sizeBytes() + ":2,"
+                + (Flags.hasAny(flags, Flags.FLAGGED) ? "F" : "")
+                + (Flags.hasAny(flags, Flags.SEEN) ? "S" : "");
     }
 
     private static void skipIfDamaged(String description, Runnable writer) {

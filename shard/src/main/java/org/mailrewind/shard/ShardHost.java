@@ -224,13 +224,21 @@ public final class ShardHost implements AutoCloseable {
     public void setLeaderHistory(int shard, boolean isComplete, List<Gap> leaderGaps) {
         ShardReplica replica = replicas.get(shard);
         if (replica != null) {
-            replica.setLeaderHistory(new KeptData.LeaderHistory(isComplete, leaderGaps));
+            replica.setLeaderHistory(new KeptData.LeaderHistory(isComplete, leaderGaps, false));
         }
     }
 
     /** See {@link RaftNode#setHosts}. */
     public void setHosts(int shard, List<NodeAddress> hosts) {
         raftNode.setHosts(ShardReplica.getGroupId(shard), hosts);
+    }
+
+    /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
+    public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
+        stopReplica(shard);
+        try (ShardReplica replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {
+            replica.keepUnsharedMail(leaderGaps);
+        }
     }
 
     /** Stops a replica, and deletes its log and its data. After a crash in between, the shard is still listed. */

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.mailrewind.client.proto.FolderChanges;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
@@ -69,8 +70,18 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         this.raftNode = raftNode;
         database = new Database(resources.engine, directory);
         proposer = new Proposer(
-                this::getGroup, resources.options.clock(), this::getFeatureLevel, resources.availableWriteBytes);
-        gapService = new GapService(this, resources.scanPool);
+                this::getWritableGroup,
+                resources.options.clock(),
+                this::getFeatureLevel,
+                resources.availableWriteBytes);
+        gapService = new GapService(
+                this,
+                new Proposer(
+                        this::getGroup,
+                        resources.options.clock(),
+                        this::getFeatureLevel,
+                        resources.availableWriteBytes),
+                resources.scanPool);
         undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
         stateMachine = openStateMachine();
         mailboxService = new MailboxService(this, resources);
@@ -111,9 +122,17 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return group.join();
     }
 
+    private RaftGroup<Entry, List<Object>> getWritableGroup() {
+        if (!leading && gapService.isGapDue()) {
+            throw new RaftException(
+                    RaftException.Reason.DISK_FULL, "shard " + shard + " has no space to log its recovery");
+        }
+        return getGroup();
+    }
+
     /** @throws RaftException with NOT_LEADER unless this replica leads and has applied all entries of earlier terms */
     void checkLeader() {
-        if (!isLeading()) {
+        if (!isLeading() && !gapService.isReadOnly()) {
             NodeAddress leader = getGroup()
                     .getLeader()
                     .filter(address -> !address.equals(raftNode.getAddress()))
@@ -265,6 +284,15 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         leaderHistory = history;
     }
 
+    /** Keeps the mail that a leader with {@code leaderGaps} may lack. Call it instead of {@link #start}. */
+    void keepUnsharedMail(List<Gap> leaderGaps) throws IOException {
+        group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica has moved"));
+        if (!read(view -> KeptData.listGaps(view).equals(leaderGaps))) {
+            leaderHistory = new KeptData.LeaderHistory(false, leaderGaps, true);
+            raftNode.keepDiscardedState(getGroupId(shard), stateMachine);
+        }
+    }
+
     ShardUndo getUndo() {
         return undo;
     }
@@ -341,6 +369,9 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public void onLeaderStart(ShardWriter state, long term) {
             adoptFeatureLevel(state.getFeatureLevel());
+            updateFilter(state);
+            watches.open();
+            rebuilding = false;
             gapService.onLeaderStart(state, term);
             startServingUnlessGapIsDue(state);
         }
@@ -349,10 +380,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
             if (gapService.isGapDue()) {
                 return;
             }
+            // The sessions that idled before the gap must notice that their logins have ended.
+            watches.close();
+            watches.open();
             updateFilter(state);
             countedPosition = state.getPosition();
-            watches.open();
-            rebuilding = false;
             leading = true;
             undo.onLeaderStart(gapService.getTerm());
         }

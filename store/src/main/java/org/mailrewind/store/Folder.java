@@ -12,6 +12,7 @@ public final class Folder {
     private static final int HAS_REDIRECTS = 1;
     private static final int KEYWORD_FREE = 2;
     private static final int FOLLOWS_GAP = 4;
+    private static final int ID_IS_AMBIGUOUS = 8;
 
     final long id;
     String name;
@@ -42,6 +43,9 @@ public final class Folder {
 
     /** How many of the shard's gaps this folder includes. */
     int gapCount;
+
+    /** It was created or got a new UIDVALIDITY after a gap, so clients may know its id from a lost folder or other UIDs. */
+    boolean isIdAmbiguous;
 
     /** The MODSEQs strictly between these two were skipped at the last gap. */
     private long modseqBeforeGap;
@@ -131,6 +135,10 @@ public final class Folder {
         return modseq > modseqBeforeGap && modseq < modseqAfterGap ? 0 : modseq;
     }
 
+    public boolean isIdAmbiguous() {
+        return isIdAmbiguous;
+    }
+
     boolean hasSkippedUids() {
         return modseqAfterGap != 0;
     }
@@ -141,6 +149,7 @@ public final class Folder {
             HistoryGap gap = gaps.get(gapCount);
             if (gap.renewsUidValidity()) {
                 uidValidity = head.renewedUidValidity + id - head.firstFolderId;
+                isIdAmbiguous = true;
             } else {
                 uidNext = gap.advanceUidNext(uidNext);
                 modseqBeforeGap = highestModseq == modseqAfterGap ? modseqBeforeGap : highestModseq;
@@ -166,6 +175,7 @@ public final class Folder {
         int flags = in.readInt();
         folder.hasRedirects = (flags & HAS_REDIRECTS) != 0;
         folder.keywordFree = (flags & KEYWORD_FREE) != 0;
+        folder.isIdAmbiguous = (flags & ID_IS_AMBIGUOUS) != 0;
         if ((flags & FOLLOWS_GAP) != 0) {
             folder.gapCount = in.readInt();
             folder.modseqBeforeGap = in.readVarint();
@@ -192,7 +202,8 @@ public final class Folder {
                 .putVarint(recentCount)
                 .putVarint((hasRedirects ? HAS_REDIRECTS : 0)
                         | (keywordFree ? KEYWORD_FREE : 0)
-                        | (gapCount != 0 ? FOLLOWS_GAP : 0));
+                        | (gapCount != 0 ? FOLLOWS_GAP : 0)
+                        | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0));
         if (gapCount != 0) {
             out.putVarint(gapCount).putVarint(modseqBeforeGap).putVarint(modseqAfterGap);
         }

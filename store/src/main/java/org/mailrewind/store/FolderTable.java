@@ -195,6 +195,7 @@ public final class FolderTable {
     Folder create(long id, String name, long timeMs) {
         Folder folder = cache(new Folder(id, name, head.allocateUidValidity(timeMs)));
         folder.gapCount = gaps.size();
+        folder.isIdAmbiguous = folder.gapCount > 0;
         head.folderCount++;
         putName(folder);
         return folder;
@@ -354,6 +355,7 @@ public final class FolderTable {
         Folder folder =
                 new Folder(head.firstFolderId + index, FolderNames.PERMANENT.get(index), head.permanentUidValidity);
         folder.gapCount = head.creationGapCount;
+        folder.isIdAmbiguous = folder.gapCount > 0;
         return folder.applyGaps(gaps, head);
     }
 

@@ -45,7 +45,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final String RISK =
             "Each group continues from the one replica named here. Every acknowledged write that only"
-                    + " the unreachable and the discarded replicas hold is lost, and a damaged replica loses its unreadable data. Where"
+                    + " the unreachable and the discarded replicas hold is lost for good, and a damaged replica loses its unreadable data. Where"
                     + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
                     + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
                     + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";

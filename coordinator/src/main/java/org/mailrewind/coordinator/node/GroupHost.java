@@ -1,17 +1,23 @@
 package org.mailrewind.coordinator.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DiscardedHistory;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.driver.Coordinator;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -19,6 +25,7 @@ import org.mailrewind.rpc.NodeAddress;
 /** Adds the coordinator's group to a node's shard replicas, so that placement treats them alike. */
 final class GroupHost implements ShardReplicas {
     private static final String COORDINATOR_GROUP_ID = "coordinator";
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(2);
 
     private final ShardReplicas shards;
     private final RaftNode raft;
@@ -73,7 +80,27 @@ final class GroupHost implements ShardReplicas {
             stopCoordinator();
             raft.deleteGroup(COORDINATOR_GROUP_ID);
         } else {
+            List<Gap> gaps = fetchGaps(group);
+            if (!gaps.isEmpty()) {
+                shards.keepUnsharedMail(group, gaps);
+            }
             shards.delete(group);
+        }
+    }
+
+    /** Asks the shard's leader. Without its answer, a replica that has moved may hold the last copy of some mail. */
+    private List<Gap> fetchGaps(int shard) throws IOException {
+        if (!Topologies.getFeatureLevel(options.storedTopology().get()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return List.of();
+        }
+        ControlRequest request = ControlRequest.newBuilder()
+                .setShard(shard)
+                .setDiscardedHistory(DiscardedHistory.getDefaultInstance())
+                .build();
+        try {
+            return options.shards().call(request, LEADER_TIMEOUT).join().getGapsList();
+        } catch (CompletionException e) {
+            throw new IOException("shard " + shard + " has no leader that answers", e.getCause());
         }
     }
 

@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.node;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.raft.RaftGroup;
@@ -22,6 +23,9 @@ public interface ShardReplicas {
 
     /** Precedes the discard that {@code request} asks for. Any thread may call, and it does not block. */
     default void prepareDiscard(DiscardHistoryRequest request) {}
+
+    /** Precedes the deletion of a replica whose shard has had recoveries, which may have lost some of its mail. */
+    default void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {}
 
     /** Stops a replica if it runs, and deletes its data. */
     void delete(int shard) throws IOException;

@@ -3,6 +3,8 @@ package org.mailrewind.coordinator.state;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -50,8 +52,9 @@ public final class LostDirectives {
         return steps;
     }
 
-    private static void addSteps(CoordinatorState state, Undo undo, long shardSequence, List<Step> steps) {
-        boolean isCommitted = undo.getState() == UndoState.UNDO_STATE_COMMITTED;
+    private static void addSteps(CoordinatorState state, Undo recorded, long shardSequence, List<Step> steps) {
+        boolean isCommitted = recorded.getState() == UndoState.UNDO_STATE_COMMITTED;
+        Undo undo = isCommitted ? endRangeAtCommit(recorded) : recorded;
         if (isCommitted || undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
             steps.add(new Step(createReplay(state, undo), undo.getSequence() - 1 > shardSequence));
         }
@@ -59,6 +62,24 @@ public final class LostDirectives {
         boolean isAwaited = isCommitted || undo.getState() == UndoState.UNDO_STATE_REPLAYED;
         UndoDirective.Builder present = UndoDirectives.create(undo, state).toBuilder();
         steps.add(new Step(present.setPaused(present.getPaused() && !isAwaited).build(), isAwaited));
+    }
+
+    /**
+     * A range without an end reaches to each mailbox's cutover, and would now include what users did after the original
+     * one. The version of an activated filter ends its own range.
+     */
+    private static Undo endRangeAtCommit(Undo undo) {
+        Repair repair = undo.getRepair();
+        boolean isOpenEnded = !repair.hasUntil()
+                && (repair.getCancelledClientsCount() > 0
+                        || repair.hasRescan()
+                        || (repair.hasFilterSource() && undo.getActivatedFilterVersion() == 0));
+        return isOpenEnded
+                ? undo.toBuilder()
+                        .setRepair(
+                                repair.toBuilder().setUntil(Point.newBuilder().setTimeMs(undo.getFinishedMs())))
+                        .build()
+                : undo;
     }
 
     /** Returns the directive that must precede the commit of {@code undo}, which applies a shard's last replay. */

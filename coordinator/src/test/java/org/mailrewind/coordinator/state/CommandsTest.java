@@ -717,6 +717,18 @@ class CommandsTest {
     }
 
     @Test
+    void repeatOfALostCommitCancelsNoLaterWrite() {
+        bootstrapCluster();
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                Repair.newBuilder().addCancelledClients("192.0.2.1").build()));
+        assertThat(LostDirectives.listSteps(state, 0))
+                .extracting(step -> step.directive().getRepair().getUntil().getTimeMs())
+                .containsExactly(timeMs, timeMs);
+    }
+
+    @Test
     void frequentActionDisplacesOnlyItsOwnAuditEntries() {
         bootstrapCluster();
         submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));

@@ -13,6 +13,7 @@ public final class ObjectIds {
 
     /** Returns the MAILBOXID item, as in a response code or a STATUS response. */
     public static String formatMailboxIdItem(FolderStatus folder) {
-        return "MAILBOXID (F" + Long.toHexString(folder.getId()) + ")";
+        return "MAILBOXID (F" + Long.toHexString(folder.getId())
+                + (folder.getIsIdAmbiguous() ? "_" + Integer.toHexString(folder.getUidValidity()) : "") + ")";
     }
 }

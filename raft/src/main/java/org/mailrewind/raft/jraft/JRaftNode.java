@@ -261,6 +261,13 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
+    public void keepDiscardedState(String groupId, StateMachine<?, ?> stateMachine) throws IOException {
+        GroupDirectory directory = getDirectory(groupId);
+        directory.create();
+        new ReplicaStorage(stateMachine, log.openGroup(groupId), directory).keepDiscardedState();
+    }
+
+    @Override
     public void deleteGroup(String groupId) throws IOException {
         GroupDirectory directory = getDirectory(groupId);
         stopGroup(groupId);

@@ -142,13 +142,17 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     /** Keeps nothing, because the term and the positions of one history mean nothing in another. */
     void discardHistory() throws IOException {
         directory.markConflicting();
-        applyReadableEntries();
-        stateMachine.keepDiscardedState();
+        keepDiscardedState();
         directory.clearLossMarkers();
         discardAll(LogPosition.EMPTY);
         directory.clearPositions();
         log.storeVote(0, "");
         directory.clearConflictingMarker();
+    }
+
+    void keepDiscardedState() throws IOException {
+        applyReadableEntries();
+        stateMachine.keepDiscardedState();
     }
 
     /** Brings the state to the end of the log, whose last entries can be acknowledged although no leader has said so. */

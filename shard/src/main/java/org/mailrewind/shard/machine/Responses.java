@@ -14,6 +14,7 @@ public final class Responses {
                 .setId(folder.getId())
                 .setName(folder.getName())
                 .setUidValidity((int) folder.getUidValidity())
+                .setIsIdAmbiguous(folder.isIdAmbiguous())
                 .setUidNext((int) folder.getUidNext())
                 .setHighestModseq(folder.getHighestModseq())
                 .setMessageCount(folder.getMessageCount())

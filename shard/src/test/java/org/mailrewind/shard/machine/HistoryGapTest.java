@@ -59,6 +59,9 @@ class HistoryGapTest extends ShardFixture {
 
         Folder after = shard.getFolder("INBOX");
         assertThat(after.getUidValidity()).isEqualTo(before.getUidValidity());
+        shard.write(Requests.createFolder("Work"));
+        assertThat(after.isIdAmbiguous()).isFalse();
+        assertThat(shard.getFolder("Work").isIdAmbiguous()).isTrue();
         assertThat(after.getUidNext()).isGreaterThan(LOST_VERB_COUNT);
         assertThat(shard.getFolder("Trash").getUidNext()).isGreaterThan(LOST_VERB_COUNT);
         assertThat(readChanges(before.getHighestModseq()).getMessagesCount()).isOne();

@@ -1,0 +1,20 @@
+# Holes in the fix of recoveries (gaps-1, gaps-3 to gaps-7)
+
+**Found by** an independent tester (a model), in the area gaps, who attacked [that fix](bug-W9-L6-recovery-reuses-identifiers.md). gaps-3 and
+gaps-4 were caused by it.
+
+| Bug | How it showed | Cause | Fix | Script in `bug-tests/recovery` |
+| --- | --- | --- | --- | --- |
+| gaps-1 | Nodes that returned after their shard had been rebuilt elsewhere deleted the last copy of the lost mail | Only a discard kept mail | A moved replica asks the leader for its gaps, and keeps its later mail if it lacks one | `returned_replica_loses_its_mail.py` |
+| gaps-3 | The repeat of a lost `--cancel-client` undo cancelled an `APPEND` that followed the recovery | A range without an end reaches to the cutover | The repeat ends at the original commit | `repeated_commit_cancels_later_writes.py` |
+| gaps-4 | After a resume on full disks, the shard served no read | It waited for a gap that it could not log | The gap may use the whole reserve. If even that fails, a shard whose gap only skips serves reads, and refuses every command. | `resume_on_full_disks_stops_reads.py` |
+| gaps-5 | A new folder got a lost folder's `MAILBOXID` | Folder ids did not skip | A folder that is created or renewed after a gap adds its UIDVALIDITY to the id | `forced_recovery_reuses_folder_id.py` |
+| gaps-6 | Lost mail that a filter had discarded was not kept | Only folders were written | It gets a Maildir of its own | `kept_mail_differs_from_lost_mail.py` |
+| gaps-7 | Importing the kept Maildir duplicated mail that was in another folder | The import matches across folders only the files of an export | The files have an export's names | The same, with `--scenario duplicated` |
+
+**Cost.** A moved replica is deleted only while its shard has a leader.
+
+**Remains.** A shard that is recovered into its own unfinished commit continues it, so that commit's range includes the writes until each cutover.
+
+**Tests.** Each script exited with 1 for the tester, and exits with 0 now. `CommandsTest.repeatOfALostCommitCancelsNoLaterWrite` and a check in
+`HistoryGapTest` cover gaps-3 and gaps-5; they were not run without the fix. The other four have only their scripts.
