@@ -228,7 +228,8 @@ final class Leadership {
         Topology logged = environment.state().get().getTopology();
         Topology newest = stored.getEpoch() > logged.getEpoch() ? stored : logged;
         if (newest.getInstallationId().isEmpty()
-                && Topologies.getFeatureLevel(newest).compareTo(FeatureLevel.RELEASE_0_3) >= 0) {
+                && Topologies.getFeatureLevel(newest).compareTo(FeatureLevel.RELEASE_0_3) >= 0
+                && (newest.getEpoch() == Topologies.INITIAL_EPOCH || monitor.haveAllStorageNodesReported(newest))) {
             logCommand(Command.newBuilder()
                     .setBootstrap(newest.toBuilder()
                             .setEpoch(newest.getEpoch() + 1)

@@ -86,6 +86,16 @@ final class NodeMonitor {
         return node.getRole() == NodeRole.NODE_ROLE_STORAGE ? storageDetector : frontendDetector;
     }
 
+    /**
+     * Returns whether each storage node has reported {@code topology} to this leader. One that was absent during an upgrade
+     * has none of feature level 3, and would not fit an installation id that is assigned without it.
+     */
+    boolean haveAllStorageNodesReported(Topology topology) {
+        return Topologies.listStorageNodes(topology).stream()
+                .map(node -> heartbeats.get(node.getId()))
+                .allMatch(heartbeat -> heartbeat != null && heartbeat.report().getEpoch() >= topology.getEpoch());
+    }
+
     /** Returns whether {@link #getClockSkewMs} covers every storage node that is up. */
     boolean hasClockOffsets() {
         return environment.scheduler().getMonotonicMs() - startedMs >= DOWN_TIMEOUT_MS
