@@ -3,5 +3,4 @@
 | Issue | State |
 | --- | --- |
 | B1: a paged COPY of forwarded UIDs is refused halfway for quota | Unfounded. The reservation counts forwarded messages (`ImapCutoverIT.copyOfForwardedUidsIsRefusedWholeIfItExceedsTheQuota`), and an independent tester (a model) got `NO [OVERQUOTA]` with nothing copied for 600 present and 600 forwarded messages. |
-| W13: `imaptest qresync` once found differing MODSEQs | Not reproduced, in 191 checkpoints by that tester and in a run of 25 s after this round's fixes. imap-3 and imap-4 could each leave a stale MODSEQ; whether one of them caused it is unknown. |
 | H9: folder views and connection buffers are outside the memory budget | [Fixed](bug-protocols-3-4-H9-session-memory.md). |
