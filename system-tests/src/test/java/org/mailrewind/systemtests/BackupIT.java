@@ -531,6 +531,19 @@ class BackupIT {
     }
 
     @Test
+    void importKeepsTheUidsOfMailAboveTheQuotaForItsNextRun() throws Exception {
+        CLUSTER.run("mailbox", "set-quota", address, "10KiB");
+        writeSourceFile("dovecot-uidlist", "3 V7 N3\n1 :1\n2 :2\n");
+        writeSourceFile("cur/1:2,", createEmail("large") + "text\r\n".repeat(5000));
+        writeSourceFile("cur/2:2,", createEmail("small"));
+        assertThat(importBackup(address).path("failures").toString()).contains("stops at UID 1");
+        CLUSTER.run("mailbox", "set-quota", address, "0");
+
+        assertThat(importBackup(address).path("warnings")).isEmpty();
+        assertThat(listMessages(address)).hasSize(2);
+    }
+
+    @Test
     void importFindsMailThatAClientMovedByAppend() throws Exception {
         append("INBOX \"04-Jan-2021 10:00:00 +0000\"", createEmail("invoice"));
         exportMailbox();

@@ -31,7 +31,8 @@ import org.mailrewind.model.FolderNames;
  * or message that cannot be read or is refused is reported, and the rest continues.
  */
 public final class Importer {
-    private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", "conflict");
+    private static final String CONFLICT_CODE = "conflict";
+    private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", CONFLICT_CODE);
 
     private enum Outcome {
         IMPORTED,
@@ -40,6 +41,8 @@ public final class Importer {
         EXISTING,
         /** Exists in another folder, or with other status fields in its header. */
         MOVED,
+        /** Refused for now, mostly for the quota. */
+        DEFERRED,
         FAILED
     }
 
@@ -170,6 +173,12 @@ public final class Importer {
         List<Outcome> outcomes = new ArrayList<>();
         for (SourceFolder.Message message : byUnusedUid.getOrDefault(true, List.of())) {
             outcomes.add(importMessage(folder, message, message.uid(), matches));
+            if (outcomes.getLast() == Outcome.DEFERRED) {
+                addFailure(
+                        "folder " + folder.name(),
+                        "its import stops at UID " + message.uid() + ", so that the next run can keep the UIDs");
+                return;
+            }
         }
         if (keepsUids) {
             createFolder(folder, uidValidity, folder.uidNext());
@@ -216,7 +225,7 @@ public final class Importer {
                 existingCount++;
                 warnOfLosses(message);
             }
-            case FAILED -> {}
+            case DEFERRED, FAILED -> {}
         }
         return outcome;
     }
@@ -253,7 +262,7 @@ public final class Importer {
             return uid == 0 || storedUid.asLong() == uid ? Outcome.IMPORTED : Outcome.RENUMBERED;
         } catch (ApiException e) {
             recordFailure(message.location(), e);
-            return Outcome.FAILED;
+            return e.getBody().path("code").asText().equals(CONFLICT_CODE) ? Outcome.DEFERRED : Outcome.FAILED;
         }
     }
 
