@@ -246,3 +246,16 @@ The shard stayed stopped when the third node returned, because that one was behi
 values every 3 s, but a replica that is out of service listed no peers to ask. It now asks the replicas that it last knew.
 
 With both fixes, seeds 2062, 2065 and 2069 passed 2, 3 and 3 rounds, which include the rounds that had failed.
+
+## The three violations of the candidate for 0.2.0 (7b21a996)
+
+No checked record has a lost, repeated, stale or otherwise wrong answer, and no log has a checksum mismatch between
+replicas or a halted replica. All three violations are of `SERVICE_RESUMES`:
+
+| Runs | Defect | Fixed in |
+| --- | --- | --- |
+| 2 | A replica that is rebuilt from a peer, which has just been rebuilt from it, never opens. Its shard serves on two replicas. | `e99fdd35` |
+| 1 | Two replicas have damaged bodies while the third is down. The shard stays stopped after the third returns, so that round's record could not be checked. | `d23da8c6` |
+
+With both fixes, those three seeds passed 90 faults and 40 undos. The other runs were not repeated. A seed does not fix the
+timing, so the main evidence for each fix is a unit test that fails without it.

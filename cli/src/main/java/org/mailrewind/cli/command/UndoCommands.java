@@ -58,7 +58,7 @@ final class UndoCommands extends BaseCommand {
                 names = "--filter",
                 paramLabel = "FILE",
                 description =
-                        "The Sieve script that should have run. It becomes the active filter at commit, unless its range ends earlier.")
+                        "The Sieve script that should have run. It becomes the active filter at commit, unless its range ends earlier, the undo has a scope, or a later filter has been set.")
         @Nullable
         Path filterFile;
 

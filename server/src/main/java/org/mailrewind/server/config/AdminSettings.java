@@ -14,7 +14,7 @@ public record AdminSettings(
         NodeAddress listen,
 
         @Setting(
-                "The bearer tokens, which everything but `/healthz` and `/readyz` needs. Required on a storage node and on a non-loopback address.")
+                "The bearer tokens, which everything but the probes, the OpenAPI file and the console's files needs. Required on a storage node and on a non-loopback address.")
         List<Token> tokens) {
 
     /** One credential. */
