@@ -1,6 +1,9 @@
 package org.mailrewind.shard;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
@@ -30,6 +33,7 @@ final class RetentionSchedule {
     private long nextSweepMs;
     private long sweptHorizonPosition;
     private long nextMeasurementMs;
+    private SortedMap<Long, Long> deletedBytesByPosition = new TreeMap<>();
     private long deletedMailboxBytes;
     private @Nullable RetentionSweep sweep;
 
@@ -80,7 +84,10 @@ final class RetentionSchedule {
         }
         // A size from before an undo of the deletion, or before its expiry, must not shorten the window.
         if (nowMs >= nextMeasurementMs || getRetainedBytes(shard) > budgetBytes) {
-            deletedMailboxBytes = OperatorChanges.measureDeletedMailboxes(shard);
+            deletedBytesByPosition = OperatorChanges.measureDeletedMailboxes(shard);
+            deletedMailboxBytes = deletedBytesByPosition.values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
             nextMeasurementMs = nowMs + MEASUREMENT_INTERVAL_MS;
         }
         long elapsedMs = (long) (CATCH_UP_FACTOR * (double) (nowMs - lastAdvanceMs));
@@ -95,7 +102,7 @@ final class RetentionSchedule {
             return advance.setWindowMs(windowMs).setOverBudget(shard.isOverBudget() && stillShortened);
         }
         long minWindowMs = Math.min(MIN_WINDOW_MS, windowMs);
-        long horizonMs = Math.min(findAffordableHorizonMs(shard), findOperatorLimitMs(shard));
+        long horizonMs = Math.min(findBudgetHorizonMs(shard), findOperatorLimitMs(shard));
         // The horizon cannot pass the retention clock, which lags after an outage, so that catches up as far as needed.
         // Otherwise it stops at the shard's last known time: any more would take the horizon beyond its target.
         long advanceMs = Math.max(
@@ -109,15 +116,53 @@ final class RetentionSchedule {
 
     /** Returns the latest horizon that keeps the operator's recent changes, whatever users have removed since. */
     private static long findOperatorLimitMs(ShardReader shard) {
-        // Unlike the shard's time, the retention clock does not follow a jump of the wall clock or an outage.
-        long oldestMs = Math.max(shard.getHorizonMs(), shard.getRetentionClockMs() - MIN_OPERATOR_WINDOW_MS);
-        long position = OperatorChanges.findFirstPosition(shard, shard.getPositionBefore(oldestMs));
+        long oldestMs = getOperatorWindowStartMs(shard);
+        long oldestPosition = shard.getPositionBefore(oldestMs);
+        // An operation's rewind point is a time of the coordinator, which precedes its start here by an unknown delay.
+        if (OperatorChanges.hasOperationSince(shard, oldestPosition)) {
+            return oldestMs;
+        }
+        long position = OperatorChanges.findFirstFilterPosition(shard, oldestPosition);
         return position == Long.MAX_VALUE ? Long.MAX_VALUE : shard.findTimeAfter(position + 1) - 1;
     }
 
-    /** Assumes that the bytes are spread evenly over the retained verbs, and aims a tenth below the budget. */
-    private long findAffordableHorizonMs(ShardReader shard) {
-        double affordableFraction = 0.9 * (double) budgetBytes / (double) getRetainedBytes(shard);
+    private static long getOperatorWindowStartMs(ShardReader shard) {
+        // Unlike the shard's time, the retention clock does not follow a jump of the wall clock or an outage.
+        return Math.max(shard.getHorizonMs(), shard.getRetentionClockMs() - MIN_OPERATOR_WINDOW_MS);
+    }
+
+    /**
+     * Returns the horizon that the budget requires. A deleted mailbox is freed only when the horizon passes its deletion,
+     * so it counts only once the horizon may do that, and it moves the horizon no further.
+     */
+    private long findBudgetHorizonMs(ShardReader shard) {
+        long oldestPosition = shard.getPositionBefore(getOperatorWindowStartMs(shard));
+        SortedMap<Long, Long> reclaimableBytesByPosition = new TreeMap<>();
+        long sizeBytes = shard.getRetainedBytes();
+        for (Map.Entry<Long, Long> deletion : deletedBytesByPosition.entrySet()) {
+            long position = shard.findUnpinnedPosition(deletion.getKey());
+            if (position > oldestPosition) {
+                break;
+            }
+            reclaimableBytesByPosition.merge(position, deletion.getValue(), Long::sum);
+            sizeBytes += deletion.getValue();
+        }
+        if (sizeBytes <= budgetBytes) {
+            return shard.getHorizonMs();
+        }
+        long horizonMs = findAffordableHorizonMs(shard, sizeBytes);
+        for (Map.Entry<Long, Long> deletion : reclaimableBytesByPosition.entrySet()) {
+            sizeBytes -= deletion.getValue();
+            if (sizeBytes <= budgetBytes || deletion.getKey().equals(reclaimableBytesByPosition.lastKey())) {
+                return Math.min(horizonMs, shard.findTimeAfter(deletion.getKey()));
+            }
+        }
+        return horizonMs;
+    }
+
+    /** Assumes that {@code sizeBytes} is spread evenly over the retained verbs, and aims a tenth below the budget. */
+    private long findAffordableHorizonMs(ShardReader shard, long sizeBytes) {
+        double affordableFraction = 0.9 * (double) budgetBytes / (double) sizeBytes;
         long verbCount = shard.countVerbsAfter(shard.getHorizonPosition());
         long position = shard.findPositionBeforeLastVerbs((long) (affordableFraction * (double) verbCount));
         long horizonMs = shard.findTimeAfter(position);

@@ -24,6 +24,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
+import org.mailrewind.store.StoredOperation;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageEngine;
 
@@ -129,7 +130,7 @@ class RetentionScheduleTest {
     @Test
     void deletedMailboxCountsAgainstTheBudgetAndStaysForADay(@TempDir Path directory) throws IOException {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2)) {
-            TestShardFiles.createDeletedMailbox(directory, 2 * BUDGET_BYTES);
+            TestShardFiles.createDeletedMailbox(directory, 2 * BUDGET_BYTES, Duration.ZERO);
             try (Database database = new Database(engine, directory);
                     ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
                 schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
@@ -141,6 +142,55 @@ class RetentionScheduleTest {
                 assertThat(shard.getMailboxCount()).isEqualTo(1);
                 runScheduleFor(shard, Duration.ofHours(2));
                 assertThat(shard.getMailboxCount()).isZero();
+            }
+        }
+    }
+
+    /** The operation reaches the shard 10 minutes after its rewind point, and other verbs precede it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void fullBudgetKeepsAnOperationsRewindPointForADay(int removedCount, @TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+            logVerbs(shard, 10, 1);
+            long rewindTimeMs = shard.getTimeMs();
+            logVerbs(shard, 5, 1);
+            runScheduleFor(shard, Duration.ofMinutes(10));
+            logVerbs(shard, 5, 1);
+            shard.putOperation(1, new StoredOperation(removedCount, true, shard.getPosition(), true));
+            logVerbs(shard, 5, 9000);
+
+            runScheduleFor(shard, Duration.ofHours(23));
+
+            assertThat(shard.getHorizonMs()).isLessThanOrEqualTo(rewindTimeMs);
+            runScheduleFor(shard, Duration.ofHours(2));
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+        }
+    }
+
+    @Test
+    void deletedMailboxMovesTheHorizonOnlyToFreeItsOwnBytes(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2)) {
+            TestShardFiles.createDeletedMailbox(directory, 10 * BUDGET_BYTES, Duration.ofDays(3));
+            try (Database database = new Database(engine, directory);
+                    ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
+                schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+                long deletionPosition = shard.getPosition();
+                totalOutageMs = shard.getTimeMs() - 1_800_000_000_000L;
+                shard.advanceHorizon(
+                        Duration.ofDays(3).toMillis(), Duration.ofDays(7).toMillis(), false);
+                shard.createMailbox(new StoredAccount(MAILBOX, "other@example.com", "", "", 0), 0);
+                runScheduleFor(shard, Duration.ofHours(12));
+                logVerbs(shard, 50, 1);
+
+                runScheduleFor(shard, Duration.ofHours(11));
+
+                assertThat(shard.getHorizonPosition()).isZero();
+                runScheduleFor(shard, Duration.ofHours(2));
+                assertThat(shard.getMailboxCount()).isEqualTo(1);
+                assertThat(shard.getHorizonPosition()).isEqualTo(deletionPosition);
             }
         }
     }

@@ -3,6 +3,8 @@ package org.mailrewind.store;
 import static org.mailrewind.store.kv.Family.META;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 
@@ -12,49 +14,48 @@ public final class OperatorChanges {
 
     private OperatorChanges() {}
 
-    /** Returns the lowest position, from {@code minPosition} on, at which such a change began, or {@link Long#MAX_VALUE}. */
-    public static long findFirstPosition(ShardReader shard, long minPosition) {
-        long firstPosition = findFirstRemoval(shard, minPosition);
+    /** Returns the position of the first filter change from {@code minPosition} on, or {@link Long#MAX_VALUE}. */
+    public static long findFirstFilterPosition(ShardReader shard, long minPosition) {
         try (Cursor filters = shard.rows.scan(META, Keys.of(Keys.FILTER, 0), Keys.getEnd(Keys.FILTER))) {
             while (filters.next()) {
                 long position = new Decoder(filters.getValue()).readVarint();
                 if (position >= minPosition) {
-                    return Math.min(firstPosition, position);
+                    return position;
                 }
             }
         }
-        return firstPosition;
+        return Long.MAX_VALUE;
     }
 
-    /** Returns the size of the messages in the mailboxes whose deletion can still be undone. */
-    public static long measureDeletedMailboxes(ShardReader shard) {
-        if (findFirstRemoval(shard, shard.getHorizonPosition()) == Long.MAX_VALUE) {
-            return 0;
+    /** Returns the messages' size in each mailbox whose deletion can still be undone, by the deletion's position. */
+    public static SortedMap<Long, Long> measureDeletedMailboxes(ShardReader shard) {
+        SortedMap<Long, Long> bytesByPosition = new TreeMap<>();
+        if (!hasOperationSince(shard, shard.getHorizonPosition())) {
+            return bytesByPosition;
         }
-        long sizeBytes = 0;
         for (List<StoredAccount> page = shard.listAccounts(null, ACCOUNT_PAGE_SIZE);
                 !page.isEmpty();
                 page = shard.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE)) {
             for (StoredAccount account : page) {
                 MailboxHead head = shard.findHead(account.id());
                 if (head != null && head.deleted && head.deletionPosition > shard.getHorizonPosition()) {
-                    sizeBytes += head.usedBytes;
+                    bytesByPosition.merge(head.deletionPosition, head.usedBytes, Long::sum);
                 }
             }
         }
-        return sizeBytes;
+        return bytesByPosition;
     }
 
-    private static long findFirstRemoval(ShardReader shard, long minPosition) {
-        long firstPosition = Long.MAX_VALUE;
+    /** Returns whether a purge or a mailbox deletion began at {@code minPosition} or later, whatever it removed here. */
+    public static boolean hasOperationSince(ShardReader shard, long minPosition) {
         try (Cursor operations = shard.rows.scan(META, Keys.of(Keys.OPERATION, 0), Keys.getEnd(Keys.OPERATION))) {
             while (operations.next()) {
                 StoredOperation operation = StoredOperation.decode(operations.getValue());
-                if (operation.removedCount() > 0 && operation.started() && operation.startPosition() >= minPosition) {
-                    firstPosition = Math.min(firstPosition, operation.startPosition());
+                if (operation.started() && operation.startPosition() >= minPosition) {
+                    return true;
                 }
             }
         }
-        return firstPosition;
+        return false;
     }
 }
