@@ -100,6 +100,11 @@ class LargeUndoIT {
         CLUSTER.multiplyInbox(address, 1 << 19);
 
         checkReplayFails(address, "--to", incident, "--filter", CLUSTER.writeFile("keep;"));
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            // A cutover would remove the keyword and add a notice.
+            assertThat(imap.runImap("SELECT INBOX")).contains("* " + (1 << 19) + " EXISTS");
+            assertThat(imap.runImap("SEARCH UNKEYWORD $Wrong")).contains("* SEARCH");
+        }
 
         // Here the window has one verb, and the changed messages come from the stored folder.
         String snapshot = CLUSTER.createSnapshot();
@@ -107,6 +112,8 @@ class LargeUndoIT {
                 .required("operation_id")
                 .asText();
         checkReplayFails(address, "--to", snapshot, "--cancel-operation", operation);
+        assertThat(CLUSTER.run("mailbox", "show", address).required("deleted").asBoolean())
+                .isTrue();
     }
 
     private static void checkReplayFails(String address, String... repair) throws IOException {
