@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""An imported unsalted MD5 hash stays the account's password hash until its first login (S9).
+
+Trigger: the account is imported and never logs in. With --control, it logs in once.
+Expected: the storage node has an Argon2id hash within 15 s. No interface shows hashes, so the script searches its files.
+Got: it has only the MD5 hash.
+"""
+
+import argparse
+import contextlib
+import hashlib
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from local_cluster import PASSWORD, Cluster, SetupError, run_script
+
+ADDRESS = "ann@example.org"
+REHASH_TIMEOUT_SECONDS = 15
+
+
+def is_stored(cluster: Cluster, text: str) -> bool:
+    for path in (cluster.cluster_directory / "data" / "storage1").rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file() and text.encode() in path.read_bytes():
+                return True
+    return False
+
+
+def check_hash(arguments: argparse.Namespace) -> str | None:
+    with Cluster(arguments.base_port, storage_node_count=1, shard_count=1) as cluster:
+        digest = hashlib.md5(PASSWORD.encode()).hexdigest()
+        cluster.run_json("mailbox", "create", "--passwd-file", cluster.write_file("passwd", f"{ADDRESS}:{{PLAIN-MD5}}{digest}\n"))
+        if arguments.control:
+            cluster.open_session(ADDRESS).close()
+        deadline = time.monotonic() + REHASH_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            if is_stored(cluster, "$argon2id$"):
+                return None
+            time.sleep(1)
+        if not is_stored(cluster, digest):
+            raise SetupError("the files of storage1 contain neither hash")
+        return "storage1 has the unsalted MD5 hash and no Argon2id hash"
+
+
+run_script(check_hash, 27400)
