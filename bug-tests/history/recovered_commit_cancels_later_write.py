@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""A shard that is recovered into its unfinished commit applies `--cancel-client` to the writes since (gaps-3).
+
+Trigger: the commit of an undo that cancels a client is paused, storage3 is killed, and the commit is resumed and ends. The shard
+is recovered from storage3. That client appends an email, and the coordinator is recovered from storage1.
+With `--control` the shard is recovered from storage1 too.
+Expected: the email stays, because the undo had ended before it was appended. Got: it disappears.
+"""
+
+import argparse
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from local_cluster import LocalCluster, build_email, run_reproduction, wait_until
+from recovered_shard_keeps_paused_commit import pause_commit
+
+ADDRESS = "user@example.com"
+CANCELLED_CLIENT = "127.0.0.2"
+
+
+def recover_group(cluster: LocalCluster, group: str, survivor: str) -> None:
+    def try_recovery() -> bool:
+        result = cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", survivor)
+        print(result.stdout, result.stderr)
+        return result.returncode == 0
+
+    wait_until(try_recovery, 60, f"the recovery of group {group} from {survivor}", 2)
+
+
+def reproduce_bug(options: argparse.Namespace) -> str | None:
+    with LocalCluster(options.base_port, ("--set", "storage.memory=128MiB"), shard_count=1) as cluster:
+        undo_id = pause_commit(cluster, ADDRESS)
+        cluster.kill_nodes("storage3")
+        cluster.call_api("POST", "/undo/resume", {})
+        if (state := cluster.wait_for_undo(undo_id)["state"]) != "committed":
+            raise RuntimeError(f"undo {undo_id} is {state} after `undo resume`")
+        time.sleep(1)
+        cluster.kill_nodes("storage1", "storage2")
+        for name in ("storage1", "storage3"):
+            cluster.start_node(name)
+        for name in ("storage1", "storage3"):
+            wait_until(lambda: cluster.send_request(name, "GET", "/healthz")[0] == 200, 60, f"the start of {name}")
+        time.sleep(8)
+        recover_group(cluster, "0", "storage1" if options.control else "storage3")
+        time.sleep(5)
+        session = cluster.open_imap(ADDRESS, source_address=CANCELLED_CLIENT)
+        session.require_ok("APPEND INBOX", build_email("appended"))
+        session.close()
+        recover_group(cluster, "coordinator", "storage1")
+        session = cluster.open_imap(ADDRESS)
+        wait_until(lambda: b"MESSAGES 0" not in session.require_ok("STATUS Sent (MESSAGES)").lines[0], 90, "the cutover", 1)
+        subjects = [message.get("subject") for message in session.list_messages("INBOX")]
+        return None if "appended" in subjects else f"the acknowledged APPEND has been cancelled; INBOX holds {subjects}"
+
+
+if __name__ == "__main__":
+    run_reproduction(__doc__, reproduce_bug)
