@@ -259,3 +259,9 @@ replicas or a halted replica. All three violations are of `SERVICE_RESUMES`:
 
 With both fixes, those three seeds passed 90 faults and 40 undos. The other runs were not repeated. A seed does not fix the
 timing, so the main evidence for each fix is a unit test that fails without it.
+
+## An unexplained pause during the work on 0.3.0
+
+One run of `campaign --seed 7 --minutes 1 --faults FORCED_RECOVERY,DAMAGED_LOG_TAIL_WITH_RESUME` logged nothing for 68 s after its
+twelfth fault, a damaged log tail, and was then ended by an outer timeout. The nodes' logs were not kept. A second run passed its 13
+faults, none of which took over 23 s. That does not explain the first.

@@ -20,7 +20,7 @@ import org.mailrewind.client.UidSet;
  * its own way, on either of two connections, and the cutover falls between any two. The checks use no model of the rules.
  */
 class StaleMovePropertyTest {
-    private static final int SEED_COUNT = Integer.getInteger("seeds", 60);
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 100);
     private static final int MESSAGE_COUNT = 5;
     private static final Pattern MESSAGE = Pattern.compile("FLAGS \\((.*?)\\).*\"message (\\d)\"");
 

@@ -1,0 +1,21 @@
+# Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)
+
+**Found by** an independent tester (a model), area undo rules, in the fix of L1. **All six are open, and no fix has been tried.**
+The fix of L1 stays, because the loss that it prevents is worse than its regressions.
+
+Each case begins with unread mail that a filter misfiled to Junk and its user moved or copied to a folder of their own.
+
+| Id | How it shows | Cause | Script in `bug-tests/undo` |
+| --- | --- | --- | --- |
+| trash-1, loss | The source still has `\Deleted` at the undo. The user empties the folder, then expunges INBOX, and the email is gone | `ReturnFolders.findReturning` counts a message that is being deleted as another copy, unlike `VerbApplier.isBeingDeleted` | `deleted_source_hides_last_message` |
+| trash-2, loss | Undo, revert, empty the folder, undo again: the email is gone | `VerbApplier.cutOver` clears the return folders of a reverted undo, and the revert has emptied the live row | `redone_undo_loses_mail_emptied_after_revert` |
+| trash-3, regression | A move by `APPEND` and `EXPUNGE` after the undo also returns the email to INBOX | The row is keyed by email id, and the appended email neither inherits it nor counts as a copy | `move_by_append_after_undo_duplicates_mail` |
+| trash-4, loss | A client opens the email, an undo cancels that client, and the user empties the folder | `ReturnFolders.recordOpening` deletes the row outside the history, and a cutover only updates existing rows | `cancelled_client_ends_return_folder` |
+| trash-5, regression | Junk that a forwarded `MOVE` filed returns to INBOX after that undo was reverted | `recordTransfer` writes message id 0, and `ReturnFolderTable.applyCutover` skips such rows | `reverted_undo_returns_forwarded_mail` |
+| trash-6 | A follow-up notice lists reclaimed emails blank, dated 1970 | Its records live as long as the status row, which each new record refreshes | `follow_up_lists_reclaimed_emails` |
+
+Seen once: mail that was moved through INBOX still returns, contrary to rule 4.
+
+**The fault checker became looser with the fix of L1,** by the same tester's reading, and has not been tightened. It allows the
+return but never requires it, allows it after a revert, leaves follow-up notices out of its count, content and identity checks,
+and relaxes its rule for version 1 undos after any version 3 commit. `check_history.py` does not know the return.
