@@ -1,6 +1,7 @@
 package org.mailrewind.store;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -47,10 +48,11 @@ public final class Folder {
     /** It was created or got a new UIDVALIDITY after a gap, so clients may know its id from a lost folder or other UIDs. */
     boolean isIdAmbiguous;
 
-    /** The MODSEQs strictly between these two were skipped at the last gap. */
-    private long modseqBeforeGap;
+    /** One range for each gap that kept the UIDVALIDITY, since a client can stay offline across several. */
+    private List<SkippedModseqs> skippedModseqs = List.of();
 
-    private long modseqAfterGap;
+    /** The MODSEQs strictly between {@code before} and {@code after}. */
+    private record SkippedModseqs(long before, long after) {}
 
     Folder(long id, String name, long uidValidity) {
         this.id = id;
@@ -132,7 +134,12 @@ public final class Folder {
      * in any message.
      */
     public long getSharedModseq(long modseq) {
-        return modseq > modseqBeforeGap && modseq < modseqAfterGap ? 0 : modseq;
+        for (SkippedModseqs range : skippedModseqs) {
+            if (modseq > range.before() && modseq < range.after()) {
+                return 0;
+            }
+        }
+        return modseq;
     }
 
     public boolean isIdAmbiguous() {
@@ -140,7 +147,7 @@ public final class Folder {
     }
 
     boolean hasSkippedUids() {
-        return modseqAfterGap != 0;
+        return !skippedModseqs.isEmpty();
     }
 
     /** Applies those of the shard's {@code gaps} that this folder does not include; {@code head} includes them all. */
@@ -152,9 +159,11 @@ public final class Folder {
                 isIdAmbiguous = true;
             } else {
                 uidNext = gap.advanceUidNext(uidNext);
-                modseqBeforeGap = highestModseq == modseqAfterGap ? modseqBeforeGap : highestModseq;
+                long previousModseq = highestModseq;
                 highestModseq += HistoryGap.SKIPPED_MODSEQ_COUNT + gap.endPosition() - gap.startPosition();
-                modseqAfterGap = highestModseq;
+                skippedModseqs = Stream.concat(
+                                skippedModseqs.stream(), Stream.of(new SkippedModseqs(previousModseq, highestModseq)))
+                        .toList();
             }
         }
         return this;
@@ -178,8 +187,9 @@ public final class Folder {
         folder.isIdAmbiguous = (flags & ID_IS_AMBIGUOUS) != 0;
         if ((flags & FOLLOWS_GAP) != 0) {
             folder.gapCount = in.readInt();
-            folder.modseqBeforeGap = in.readVarint();
-            folder.modseqAfterGap = in.readVarint();
+            folder.skippedModseqs = Stream.generate(() -> new SkippedModseqs(in.readVarint(), in.readVarint()))
+                    .limit(in.readInt())
+                    .toList();
         }
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
@@ -205,7 +215,8 @@ public final class Folder {
                         | (gapCount != 0 ? FOLLOWS_GAP : 0)
                         | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0));
         if (gapCount != 0) {
-            out.putVarint(gapCount).putVarint(modseqBeforeGap).putVarint(modseqAfterGap);
+            out.putVarint(gapCount).putVarint(skippedModseqs.size());
+            skippedModseqs.forEach(range -> out.putVarint(range.before()).putVarint(range.after()));
         }
         tailChunk.encode(out.putVarint(tailChunkIndex));
         if (lastStage != null) {

@@ -71,6 +71,22 @@ class HistoryGapTest extends ShardFixture {
     }
 
     @Test
+    void clientThatSawLostEntriesIsResynchronizedAfterASecondResume() throws IOException {
+        shard.deliverMany(3, "INBOX");
+        long lostModseq = shard.getFolder("INBOX").getHighestModseq() + 1;
+        recordGap(RESUMED_TERM, false);
+        shard.deliverMany(1, "INBOX");
+        long sharedModseq = shard.getFolder("INBOX").getHighestModseq();
+
+        assertThat(recordGap(2 * RESUMED_TERM, false)).isTrue();
+        shard.deliverMany(1, "INBOX");
+        shard.restart();
+
+        assertThat(readChanges(lostModseq).getMessagesCount()).isEqualTo(5);
+        assertThat(readChanges(sharedModseq).getMessagesCount()).isOne();
+    }
+
+    @Test
     void restoreOfALostFolderDoesNotTakeOverItsUidValidity() {
         recordGap(RECOVERED_TERM, true);
         MailboxRequest.Builder request = Requests.createFolder("Work");
