@@ -24,12 +24,30 @@ Discarding a returning replica erased the only copy of the lost mail.
 - **Kept data.** Before a replica is discarded, it applies its whole log and writes the mail that the group may lack as Maildirs.
   A salvage keeps the damaged files and lists the emails that got a placeholder. `cluster status` names the directory.
 
+## Later fixes
+
+**During an upgrade.** Below feature level 3 no gap can be logged, because a replica of 0.2.0 would halt on it, and the shard served without
+one. It now waits for the rise, and `cluster status` says so. The rise needed a majority of each placement, which a sole survivor never has,
+so a recovered group with an upgraded leader now counts too. Raising only that shard's level was rejected: front-ends of 0.2.0 would
+use it. The cost is that the operator must finish the upgrade, and that the level rises only a minute after the coordinator has a leader.
+`ForcedRecoveryTest.recoveredShardAwaitsFeatureLevel3` and `UpgradePlannerTest` cover it. The script had required deliveries at level 2.
+It now checks the identifiers of any that are accepted there, and again after the upgrade.
+
+**After two resumes.** A folder stored only the last skipped range of MODSEQs. A client that had seen lost entries, and stayed offline until
+after a change and a second resume, therefore kept its lost flags. A model found this by reading `Folder.getSharedModseq`. A folder now keeps
+every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntriesIsResynchronizedAfterASecondResume` covers it.
+
 ## What no fix can do
 
 - A write that only destroyed disks held is gone; `--accept-data-loss` accepts exactly that.
-- Below feature level 3 no gap can be logged, because a replica of 0.2.0 would halt on it. It is logged when the level rises.
-- A survivor that was a deposed leader can end with entries that it never committed. They apply before the gap, and their `EMAILID`s can be
-  those of lost mail. The survivor cannot tell them from acknowledged entries, and dropping those would lose mail. This was not run.
+- A leader that runs release 0.2.0 reuses identifiers. That program also accepts the command, so no code of this release need take part
+  (`forced_recovery_during_upgrade_reuses_uids.py --scenario old-survivor`).
+- A survivor that was a deposed leader can end with an entry whose `EMAILID` a lost email had (`uncommitted_entry_reuses_email_id.py`).
+  Take two executions in which leader A logs an email at position 2, hears nothing more and dies. In the first, the followers received the
+  entry, and a client read that email as `M2`. In the second they did not, and a client read another email as `M2`. Both followers are then
+  lost. A's files are equal in both. The first requires that its email keeps `M2`, and the second forbids it, so no recovery is right in both.
+  That holds while an `EMAILID` is a position. One that included the entry's term would avoid it for new mail. But the position is the
+  email's key in rows, verbs, notices and the admin API, so that was not attempted.
 
 **Cost.** Sessions end after a resume. Deliveries wait for the coordinator's first heartbeat, 10 s at most. An import into a
 recovered shard may not keep its UIDVALIDITY. Kept data needs space and outlives the erasure bound.

@@ -16,8 +16,12 @@ A shard that was recovered into a paused commit refused every later undo.
   undo before its commit to the operator. Shards store the rewind point for that. It also lists their snapshots again, because a
   second snapshot with such a name would keep the first one's position.
 
-**Limits.** The coordinator cannot tell which filter an adopted commit activated, so a revert of that undo does not bring the earlier filter back. Lost notice
-wording is not restored.
+**The rest of faults-1.** An adopted filter counted as an operator's, so a revert of its undo kept it. A filter now carries its undo to the
+shards. They return their last 20 lost filters, because the one that the revert restores can be lost too. Comparing sources was rejected:
+an operator may have set the repair's script. `CommandsTest.revertOfAnAdoptedCommitRestoresTheEarlierFilter` covers it, and
+`revert_of_adopted_undo_keeps_filter.py` now exits with 0.
+
+**Limits.** Lost notice wording is not restored. A filter that was activated below feature level 3 names no undo.
 
 **Tests.** `CommandsTest.recoveredCoordinatorAdoptsTheLaterStepOfAShard` and `RecoveryIT.lossyRecoveryRenewsIdentifiersRepeatsLostUndosAndKeepsTheLostMail`.
 The first failed without the fix. The tester's `commit_after_forced_recovery.py` (both scenarios) and `recovered_shard_keeps_paused_commit.py`

@@ -2,7 +2,8 @@
 """Before an upgrade has ended, a forced recovery gives the UIDs of lost emails to other emails (W9; IMP-3, P3).
 
 Trigger:  the storage nodes of a 0.2.0 cluster are upgraded, and the front-end is not, so the level stays 2. storage3 misses
-          5 emails, the groups are recovered from it, and 5 other emails arrive. With --control, the front-end is upgraded too.
+          5 emails, the groups are recovered from it, and other emails are offered before and after the front-end's upgrade.
+          With --control, that upgrade precedes the recovery. old-survivor: storage3 runs 0.2.0 until then too.
 Expected: no (UIDVALIDITY, UID) pair and no EMAILID names two different emails.
 Got:      they are reused.
 """
@@ -14,36 +15,53 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, run_main, wait_until
+from cluster_harness import LAUNCHER, Cluster, SetupError, poll_until, run_main, wait_until
 from forced_recovery_reuses_identifiers import ADDRESS, read_identifiers
+
+
+def upgrade_frontend(cluster: Cluster) -> None:
+    cluster.stop_process("frontend", signal.SIGTERM)
+    cluster.start_frontend()
+    wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 3, 90, "feature level 3")
+
+
+def describe_reuse(before: dict[str, str], after: dict[str, str]) -> str | None:
+    reused = sorted(key for key in before.keys() & after.keys() if before[key] != after[key])
+    return f"{len(reused)} identifiers name another email after the recovery: {reused}" if reused else None
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
     old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    has_old_survivor = arguments.scenario == "old-survivor" and not arguments.control
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])
-        for number in (1, 2, 3):
+        for number in (1, 2) if has_old_survivor else (1, 2, 3):
             cluster.stop_node(number)
             cluster.start_node(number)
             wait_until(lambda: cluster.get_readiness(number) == 200 and cluster.is_healthy(), 90, f"the restart of storage{number}")
         if arguments.control:
-            cluster.stop_process("frontend", signal.SIGTERM)
-            cluster.start_frontend()
-            wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 3, 90, "feature level 3")
+            upgrade_frontend(cluster)
         cluster.deliver_email(ADDRESS, "first")
         time.sleep(1)
         cluster.kill_nodes(3)
         cluster.deliver_emails(ADDRESS, "before", 5)
         before = read_identifiers(cluster)
         cluster.kill_nodes(1, 2)
-        cluster.start_node(3)
+        cluster.start_node(3, launcher=old_launcher if has_old_survivor else LAUNCHER)
         cluster.force_recovery(3)
+        is_accepted = poll_until(lambda: cluster.try_deliver(ADDRESS, "early") == 250, 15, 1)
+        if is_accepted and (reuse := describe_reuse(before, read_identifiers(cluster))):
+            return reuse
+        if not is_accepted and "need the end of the upgrade" not in cluster.describe_status():
+            return f"the status does not say why the shard refuses mail: {cluster.describe_status()}"
+        if has_old_survivor:
+            raise SetupError("release 0.2.0 has reused no identifier")
+        upgrade_frontend(cluster)
         cluster.deliver_emails(ADDRESS, "after", 5)
-        after = read_identifiers(cluster)
-        reused = sorted(key for key in before.keys() & after.keys() if before[key] != after[key])
-        return f"{len(reused)} identifiers name another email after the recovery: {reused}" if reused else None
+        return describe_reuse(before, read_identifiers(cluster))
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22400)
+    run_main(run_scenario, __doc__, 22400,
+             lambda parser: parser.add_argument("--scenario", choices=("new-survivor", "old-survivor"), default="new-survivor"))

@@ -36,9 +36,14 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
 
     /** Becomes the leader of the next term. */
     public CompletableFuture<Void> startLeadership() {
+        return startLeadership(0);
+    }
+
+    /** Like {@link #startLeadership()}, in a term of at least {@code minTerm}. */
+    public CompletableFuture<Void> startLeadership(long minTerm) {
         return CompletableFuture.runAsync(
                 () -> {
-                    long nextTerm = term + 1;
+                    long nextTerm = Math.max(term + 1, minTerm);
                     term = nextTerm;
                     leader = true;
                     stateMachine.onLeaderStart(nextTerm);

@@ -46,6 +46,9 @@ final class GapService {
 
     private static final int MAX_REPORTED_SNAPSHOT_COUNT = 1_000;
 
+    /** This many scripts of the largest size fill less than half of the coordinator's largest command. */
+    private static final int MAX_REPORTED_FILTER_COUNT = 20;
+
     private final ShardReplica replica;
     private final Proposer gapProposer;
     private final WorkerPool pool;
@@ -103,12 +106,19 @@ final class GapService {
         return term;
     }
 
-    /** Returns whether this leader has yet to log a gap. Below feature level 3 it cannot. */
+    /**
+     * Returns whether this leader must log a gap before it serves. That needs feature level 3, which a shard awaits after a
+     * forced recovery, but not after a resume.
+     */
     boolean isGapDue() {
         long leaderTerm = term;
         return leaderTerm > getLastGapTerm()
                 && Epochs.isGapBetween(getLastGapTerm(), leaderTerm)
-                && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+                && (canLogGap() || Epochs.isRecoveryBetween(getLastGapTerm(), leaderTerm));
+    }
+
+    private boolean canLogGap() {
+        return replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
     /** Returns whether this leader serves reads although its gap is due. */
@@ -124,7 +134,7 @@ final class GapService {
     /** It does not wait for the result. After a failure, the next call repeats the attempt. */
     void submitGapIfDue() {
         boolean renewsUidValidity = Epochs.isRecoveryBetween(getLastGapTerm(), term) && !isRecoveryComplete;
-        if (isGapDue() && isSubmitting.compareAndSet(false, true)) {
+        if (isGapDue() && canLogGap() && isSubmitting.compareAndSet(false, true)) {
             var _ = submitGap(renewsUidValidity).whenComplete((_, failure) -> {
                 isReadOnly = !renewsUidValidity
                         && failure != null
@@ -195,13 +205,16 @@ final class GapService {
             status.addUndos(toDirective(last.getRepair())
                     .setStep(last.getStep())
                     .setSequence(last.getSequence())
+                    .setCommitStartedMs(last.getCommitStartedMs())
                     .addAllSkippedAddresses(last.getSkippedAddressesList()));
         }
         addOmittedSnapshots(state, request, status);
-        long version = state.getFilterVersion();
-        if (version > request.getActiveFilter().getVersion()) {
-            status.setLaterFilter(
-                    FilterScript.newBuilder().setVersion(version).setSource(state.getFilterSource(version)));
+        for (ShardReader.StoredFilter filter :
+                state.listFiltersAfter(request.getActiveFilter().getVersion(), MAX_REPORTED_FILTER_COUNT)) {
+            status.addLaterFilters(FilterScript.newBuilder()
+                    .setVersion(filter.version())
+                    .setSource(filter.source())
+                    .setUndo(filter.undo()));
         }
         return ControlResponse.newBuilder().setCatchUp(status).build();
     }
@@ -235,6 +248,7 @@ final class GapService {
         return UndoDirective.newBuilder()
                 .setUndo(repair.getUndo())
                 .setRewindPoint(repair.getRewindPoint())
+                .setCommitStartedMs(repair.getCommitStartedMs())
                 .setScope(repair.getScope())
                 .setRepair(bounded);
     }

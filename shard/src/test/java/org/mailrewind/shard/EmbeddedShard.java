@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +24,7 @@ import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -46,6 +48,16 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         host = new ShardHost(
                 options, raftNode, network.newServer(ADDRESS), rpc, undoFactory, new SimpleMeterRegistry());
         host.startReplica(0, List.of(ADDRESS)).forceRecover().join();
+    }
+
+    /** Starts a leadership in a new epoch, as a lossy forced recovery does, and applies its gap if the feature level allows. */
+    public void forceRecovery() {
+        LocalRaftGroup<?, ?> group = Objects.requireNonNull(raftNode.group);
+        host.stopMaintenanceTimer();
+        group.stopLeadership().join();
+        group.startLeadership(Epochs.createFirstTerm(group.getTerm())).join();
+        host.startMaintenance();
+        group.readBarrier().join();
     }
 
     /** Creates a mailbox and waits for it. A {@code quotaBytes} of zero means no limit. */

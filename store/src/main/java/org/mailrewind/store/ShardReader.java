@@ -33,6 +33,9 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** The deliveries of one time bucket whose verdict had this filter version and first folder. */
     public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
 
+    /** @param undo the undo whose commit activated it, or zero */
+    public record StoredFilter(long version, String source, long undo) {}
+
     final Rows rows;
 
     ShardReader(Rows rows) {
@@ -129,12 +132,27 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the source of a filter that this shard activated, or an empty script for version 0. */
     public String getFilterSource(long version) {
         byte[] value = rows.get(META, Keys.of(Keys.FILTER, version));
-        if (value == null) {
-            return "";
+        return value == null ? "" : decodeFilter(version, value).source();
+    }
+
+    /** Returns the latest {@code limit} filters above {@code version}, oldest first. */
+    public List<StoredFilter> listFiltersAfter(long version, int limit) {
+        List<StoredFilter> filters = new ArrayList<>();
+        try (Cursor cursor = rows.scan(META, Keys.of(Keys.FILTER, version + 1), Keys.getEnd(Keys.FILTER))) {
+            while (cursor.next()) {
+                filters.add(decodeFilter(new Decoder(cursor.getKey(), 1).readOrdered(), cursor.getValue()));
+                if (filters.size() > limit) {
+                    filters.removeFirst();
+                }
+            }
         }
+        return filters;
+    }
+
+    private static StoredFilter decodeFilter(long version, byte[] value) {
         Decoder in = new Decoder(value);
         in.readVarint();
-        return in.readString();
+        return new StoredFilter(version, in.readString(), in.hasRemaining() ? in.readVarint() : 0);
     }
 
     /** Returns the position at which this filter version, or else the first later one, was activated. */

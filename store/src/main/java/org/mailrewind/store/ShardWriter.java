@@ -260,13 +260,14 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Activates a filter, unless its version is not higher than the active one. */
-    public void activateFilter(long version, String source) {
+    public void activateFilter(long version, String source, long undo) {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
-            buffer.put(
-                    META,
-                    Keys.of(Keys.FILTER, version),
-                    encodePosition().putString(source).build());
+            Encoder row = encodePosition().putString(source);
+            if (undo != 0) {
+                row.putVarint(undo);
+            }
+            buffer.put(META, Keys.of(Keys.FILTER, version), row.build());
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
@@ -18,6 +19,7 @@ import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 /**
  * Turns a survey into the findings of {@code cluster status}. Each names its cause and the next step. A problem is a
@@ -37,6 +39,7 @@ final class ClusterDiagnosis {
         this.topology = survey.getTopology();
         checkNodes();
         checkFrontends();
+        checkRecoveredShards();
         checkGroups();
         survey.listNodes().forEach(this::checkReplicas);
         survey.listNodes().forEach(this::checkDiskSpace);
@@ -80,6 +83,24 @@ final class ClusterDiagnosis {
                 problems.add("the clock of " + name + " differs by " + survey.getClockOffsetMs(node)
                         + " ms from the cluster's time; check NTP");
             }
+        }
+    }
+
+    /** A shard cannot log the gap of a forced recovery below feature level 3, and does not serve without it. */
+    private void checkRecoveredShards() {
+        if (Topologies.getFeatureLevel(survey.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return;
+        }
+        List<Integer> shards = IntStream.range(0, survey.getTopology().getShardsCount())
+                .filter(shard -> survey.findLeader(shard)
+                        .filter(leader ->
+                                Epochs.isRecoveryBetween(0, leader.report().getTerm()))
+                        .isPresent())
+                .boxed()
+                .toList();
+        if (!shards.isEmpty()) {
+            addHealthProblem("after their forced recovery, shards " + shards + " need the end of the upgrade to serve;"
+                    + " restart every running node on the new release, front-ends included");
         }
     }
 

@@ -49,6 +49,8 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
                     + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
                     + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+    private static final String UPGRADE_RISK =
+            " A recovered shard serves only once the upgrade has ended, so restart every running node on the new release first.";
 
     /** A group continues from {@code survivor}, and the replicas in {@code discarded} copy it anew. It is {@code lossy} unless the survivor provably has every acknowledged entry. */
     private record Recovery(
@@ -162,7 +164,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
         }
         return Json.createObject()
                 .put("applied", apply)
-                .put("risk", RISK)
+                .put("risk", backend.hasReachedLevel3() ? RISK : RISK + UPGRADE_RISK)
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
     }
 

@@ -131,7 +131,7 @@ final class CatchUpTask implements ShardTask {
                 .filter(directive -> LostUndos.isLost(state, directive))
                 .forEach(lost::addUndos);
         state.getSnapshotsList().forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
-        return lost.getSnapshotTimesMsCount() > 0 || lost.hasLaterFilter() || lost.getUndosCount() > 0
+        return lost.getSnapshotTimesMsCount() > 0 || lost.getLaterFiltersCount() > 0 || lost.getUndosCount() > 0
                 ? Command.newBuilder().setAdoptFromShard(lost)
                 : null;
     }

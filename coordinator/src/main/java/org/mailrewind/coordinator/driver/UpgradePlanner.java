@@ -16,8 +16,10 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 /**
  * Takes a cluster to {@link FeatureLevel#LATEST} in two steps (journal/feature-level.md). First the topology makes the
@@ -51,7 +53,7 @@ final class UpgradePlanner {
                 .flatMap(node -> reports.apply(node).stream())
                 .filter(report -> FeatureLevel.LATEST.isSupportedBy(report.getSupportedFeatureLevel()))
                 .toList();
-        boolean ready = upgraded.size() == awaited.size() && isQuorumUpgraded(topology, awaited);
+        boolean ready = upgraded.size() == awaited.size() && isQuorumUpgraded(topology, awaited, upgraded);
         FeatureLevel peerLevel = ready ? FeatureLevel.LATEST : level;
         if (Topologies.getRequiredPeerLevel(topology) != peerLevel) {
             // A replica of release 0.1.0 may still apply this step. It stores a bootstrap topology with its unknown
@@ -73,10 +75,20 @@ final class UpgradePlanner {
                 : FRONTEND_ABSENCE_TIMEOUT;
     }
 
-    /** A group that needs an absent node must be able to take it back in either release. */
-    private static boolean isQuorumUpgraded(Topology topology, List<Node> upgradedNodes) {
+    /**
+     * A group that needs an absent node must be able to take it back in either release. One that has a leader after a forced
+     * recovery needs none, whatever its placement lists.
+     */
+    private static boolean isQuorumUpgraded(
+            Topology topology, List<Node> upgradedNodes, List<NodeReport> upgradedReports) {
+        Set<Integer> recoveredGroups = upgradedReports.stream()
+                .flatMap(report -> report.getReplicasList().stream())
+                .filter(replica -> replica.getLeader() && Epochs.countRecoveries(replica.getTerm()) > 0)
+                .map(ReplicaReport::getGroup)
+                .collect(Collectors.toSet());
         Set<Integer> ids = upgradedNodes.stream().map(Node::getId).collect(Collectors.toSet());
         return Arrays.stream(Topologies.listGroups(topology))
+                .filter(group -> !recoveredGroups.contains(group))
                 .mapToObj(group -> Topologies.getPlacement(topology, group).getReplicasList())
                 .allMatch(
                         replicas -> 2 * replicas.stream().filter(ids::contains).count() > replicas.size());

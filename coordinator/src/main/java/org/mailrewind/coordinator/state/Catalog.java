@@ -9,6 +9,7 @@ import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.model.FeatureLevel;
 
 /** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
 final class Catalog {
@@ -35,8 +36,12 @@ final class Catalog {
     /** Makes {@code source} the active filter and returns its version. The oldest versions are forgotten. */
     long addFilter(String source, long undo) {
         long version = States.getNextNumber(state, States.getActiveFilter(state).getVersion());
-        return addFilter(
-                FilterScript.newBuilder().setVersion(version).setSource(source).build(), undo);
+        FilterScript.Builder script =
+                FilterScript.newBuilder().setVersion(version).setSource(source);
+        if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+            script.setUndo(undo);
+        }
+        return addFilter(script.build(), undo);
     }
 
     /** Like {@link #addFilter(String, long)}, for a script whose version is above the active one. */

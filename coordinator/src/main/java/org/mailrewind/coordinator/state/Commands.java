@@ -17,6 +17,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -207,12 +208,15 @@ public final class Commands {
             case ADOPT_FROM_SHARD -> {
                 CatchUpStatus shard = command.getAdoptFromShard();
                 new TreeMap<>(shard.getSnapshotTimesMsMap()).forEach(catalog::adoptSnapshot);
-                shard.getUndosList().forEach(new LostUndos(state, origin)::adoptDirective);
-                if (shard.getLaterFilter().getVersion()
-                        > States.getActiveFilter(state).getVersion()) {
-                    id = catalog.addFilter(shard.getLaterFilter(), 0);
-                    undos.supersedeRepairFilter(id);
+                LostUndos lostUndos = new LostUndos(state, origin);
+                shard.getUndosList().forEach(lostUndos::adoptDirective);
+                for (FilterScript filter : shard.getLaterFiltersList()) {
+                    if (filter.getVersion() > States.getActiveFilter(state).getVersion()) {
+                        id = catalog.addFilter(filter, filter.getUndo());
+                        undos.supersedeRepairFilter(id);
+                    }
                 }
+                lostUndos.linkActivatedFilters();
             }
             case FILTER_ACTIVATED -> catalog.completeFilters(command.getFilterActivated());
             case SNAPSHOT_RECORDED -> catalog.completeSnapshot(command.getSnapshotRecorded());

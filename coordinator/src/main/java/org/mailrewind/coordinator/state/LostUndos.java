@@ -1,7 +1,9 @@
 package org.mailrewind.coordinator.state;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.UndoDirective;
@@ -71,6 +73,25 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         replaceUndo(undo.build());
     }
 
+    /** Gives each adopted commit the filter version that it activated. That version does not supersede its own repair. */
+    void linkActivatedFilters() {
+        Map<Long, Long> versionsByUndo = new HashMap<>();
+        state.getFiltersList()
+                .forEach(filter ->
+                        versionsByUndo.put(filter.getUndo(), filter.getScript().getVersion()));
+        for (int index = 0; index < state.getUndosCount(); index++) {
+            Undo undo = state.getUndos(index);
+            Long version = versionsByUndo.get(undo.getId());
+            if (version != null && undo.getCommitStartedMs() != 0 && undo.getActivatedFilterVersion() == 0) {
+                state.setUndos(
+                        index,
+                        undo.toBuilder()
+                                .setActivatedFilterVersion(version)
+                                .setRepair(undo.getRepair().toBuilder().clearSupersedingFilterVersion()));
+            }
+        }
+    }
+
     private Undo.Builder createUndo(UndoDirective directive) {
         Origin recovery = origin.toBuilder().setActor("recovery").build();
         return Undo.newBuilder()
@@ -89,7 +110,10 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
     private void adoptCommit(Undo.Builder undo, UndoDirective directive) {
         if (undo.getCommitStartedMs() == 0) {
             // The shard's points are widened already.
-            undo.setRepair(directive.getRepair()).clearClockSkewMs().setCommitStartedMs(origin.getTimeMs());
+            undo.setRepair(directive.getRepair())
+                    .clearClockSkewMs()
+                    .setCommitStartedMs(
+                            directive.getCommitStartedMs() != 0 ? directive.getCommitStartedMs() : origin.getTimeMs());
         }
         if (directive.getSequence() == 0) {
             undo.setState(UndoState.UNDO_STATE_COMMITTED).setStepPending(false).setFinishedMs(origin.getTimeMs());

@@ -9,6 +9,7 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 /** Derives what the shards must do from an {@link Undo}. */
 public final class UndoDirectives {
@@ -52,6 +53,9 @@ public final class UndoDirectives {
         UndoDirective.Builder directive = UndoDirective.newBuilder();
         if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && !States.isAtFirstFeatureLevel(state)) {
             directive.setNoticeSettings(NoticeCommands.getSettings(state, undo));
+        }
+        if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+            directive.setCommitStartedMs(undo.getCommitStartedMs());
         }
         if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY) {
             directive.setReplaySequence(undo.getReplaySequence());

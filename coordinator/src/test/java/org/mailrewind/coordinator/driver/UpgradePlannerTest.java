@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,13 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.StoredResult;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 class UpgradePlannerTest {
     private static final int LATEST_NUMBER = FeatureLevel.LATEST.getNumber();
@@ -36,6 +39,7 @@ class UpgradePlannerTest {
     private final Map<String, Integer> levels =
             new HashMap<>(Map.of("storage", LATEST_NUMBER, "frontend", LATEST_NUMBER));
 
+    private final List<ReplicaReport> replicas = new ArrayList<>();
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long reportedEpoch;
     private long silenceMs;
@@ -91,8 +95,9 @@ class UpgradePlannerTest {
         assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
     }
 
-    @Test
-    void absentStorageNodeIsAwaitedOnlyIfAGroupNeedsIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void absentStorageNodeIsAwaitedOnlyIfAGroupNeedsIt(boolean isRecovered) {
         List<NodeDescription> nodes = Stream.of("storage", "second", "third")
                 .map(name -> NodeDescription.newBuilder()
                         .setName(name)
@@ -105,7 +110,18 @@ class UpgradePlannerTest {
         silenceMs = UpgradePlanner.STORAGE_ABSENCE_TIMEOUT.toMillis();
         assertThat(planStep()).isEmpty();
 
-        levels.put("second", LATEST_NUMBER);
+        if (isRecovered) {
+            for (int group : Topologies.listGroups(state.getTopology())) {
+                assertThat(planStep()).isEmpty();
+                replicas.add(ReplicaReport.newBuilder()
+                        .setGroup(group)
+                        .setLeader(true)
+                        .setTerm(Epochs.createFirstTerm(1))
+                        .build());
+            }
+        } else {
+            levels.put("second", LATEST_NUMBER);
+        }
         runSteps();
         assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
     }
@@ -158,6 +174,7 @@ class UpgradePlannerTest {
                 node -> Optional.ofNullable(levels.get(node.getDescription().getName()))
                         .map(level -> NodeReport.newBuilder()
                                 .setEpoch(reportedEpoch)
+                                .addAllReplicas(replicas)
                                 .setSupportedFeatureLevel(level)
                                 .build()),
                 node -> levels.containsKey(node.getDescription().getName()) ? 0 : silenceMs);

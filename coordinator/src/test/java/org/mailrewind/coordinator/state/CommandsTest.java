@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
@@ -707,6 +708,29 @@ class CommandsTest {
         if (step.equals("COMMIT")) {
             assertThat(createDirective().getRepair()).isEqualTo(lost.getRepair());
         }
+    }
+
+    @Test
+    void revertOfAnAdoptedCommitRestoresTheEarlierFilter() {
+        bootstrapCluster();
+        CoordinatorState survivor = state;
+        activateFilter("stop;");
+        FilterScript earlierFilter = States.getActiveFilter(state);
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        UndoDirective commit = createDirective();
+        state = survivor;
+
+        submit(Command.newBuilder()
+                .setAdoptFromShard(CatchUpStatus.newBuilder()
+                        .addUndos(commit)
+                        .addLaterFilters(earlierFilter)
+                        .addLaterFilters(commit.getActiveFilter())));
+        endAllSteps();
+        assertThat(getUndo().getActivatedFilterVersion()).isEqualTo(2);
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT, START, Repair.newBuilder().addRevertedUndos(1).build()));
+
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
     }
 
     @Test

@@ -35,10 +35,7 @@ final class ControlCommands {
     ControlResponse apply(ControlRequest request) {
         ControlResponse.Builder response = ControlResponse.newBuilder();
         switch (request.getOperationCase()) {
-            case ACTIVATE_FILTER ->
-                shard.activateFilter(
-                        request.getActivateFilter().getVersion(),
-                        request.getActivateFilter().getSource());
+            case ACTIVATE_FILTER -> new ShardTransaction(shard).activateFilter(request.getActivateFilter());
             case CREATE_SNAPSHOT -> shard.createSnapshot(request.getCreateSnapshot());
             case RESOLVE_POINT -> response.setPosition(Points.resolve(shard, request.getResolvePoint()));
             case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));

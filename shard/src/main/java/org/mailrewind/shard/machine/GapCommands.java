@@ -4,6 +4,7 @@ import java.util.List;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.shard.proto.RecordGap;
+import org.mailrewind.shard.undo.state.DirectiveApplier;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
 import org.mailrewind.store.ShardWriter;
@@ -28,15 +29,16 @@ record GapCommands(ShardWriter shard) {
         if (isRecovery) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
         }
+        if (isRecovery && command.getRenewsUidValidity()) {
+            DirectiveApplier.applyGap(new ShardTransaction(shard));
+        }
         return isRecovery || isRenewal;
     }
 
     void catchUp(CatchUp request) {
         if (shard.getCatchUpStage() == CatchUpStage.AWAITS_FILTER) {
             request.getSnapshotsList().forEach(name -> shard.createSnapshot(name, shard.getLastGapEndPosition()));
-            shard.activateFilter(
-                    request.getActiveFilter().getVersion(),
-                    request.getActiveFilter().getSource());
+            new ShardTransaction(shard).activateFilter(request.getActiveFilter());
             shard.setCatchUpStage(CatchUpStage.AWAITS_UNDOS);
         } else if (request.getIsComplete()) {
             shard.setCatchUpStage(CatchUpStage.COMPLETE);

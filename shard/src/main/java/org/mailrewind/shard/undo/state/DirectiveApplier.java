@@ -84,7 +84,8 @@ public final class DirectiveApplier {
 
         ResolvedRepair repair = switch (directive.getStep()) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction, startsNow);
-            case UNDO_STEP_COMMIT -> sameStep ? current.getRepair() : getReplayedRepair(directive, current);
+            case UNDO_STEP_COMMIT ->
+                sameStep ? current.getRepair() : getReplayedRepair(directive, current, transaction.getReader());
             case UNDO_STEP_ABORT -> {
                 checkNotCommitted(directive.getUndo(), transaction.getReader());
                 yield ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
@@ -118,6 +119,32 @@ public final class DirectiveApplier {
         return directive.getStep() == UNDO_STEP_REPLAY && directive.getReplaySequence() > current.getStepId();
     }
 
+    /** Call it after a lossy recovery has added a gap, before any cutover continues. */
+    public static void applyGap(ShardTransaction transaction) {
+        ShardReader reader = transaction.getReader();
+        UndoState state = UndoRows.readState(reader);
+        if (state.getStep() == UNDO_STEP_COMMIT && !state.getDone()) {
+            ResolvedRepair repair = endRangeAtLoss(state.getRepair(), 0, reader);
+            UndoRows.writeState(transaction, state.toBuilder().setRepair(repair).build());
+        }
+    }
+
+    /**
+     * Ends the range of a repair that cancels clients at the shard's last lossy recovery since {@code commitStartedMs}. The
+     * lost entries may have finished that commit, and the clients' later writes must stay.
+     */
+    private static ResolvedRepair endRangeAtLoss(ResolvedRepair repair, long commitStartedMs, ShardReader reader) {
+        return reader.listGaps().reversed().stream()
+                .filter(gap -> repair.getRepair().getCancelledClientsCount() > 0
+                        && gap.renewsUidValidity()
+                        && gap.timeMs() >= commitStartedMs)
+                .findFirst()
+                .filter(gap -> !repair.hasUntilPosition() || gap.startPosition() < repair.getUntilPosition())
+                .map(gap ->
+                        repair.toBuilder().setUntilPosition(gap.startPosition()).build())
+                .orElse(repair);
+    }
+
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
         UndoState state = UndoRows.readState(reader);
@@ -132,6 +159,7 @@ public final class DirectiveApplier {
                     transaction,
                     state.getRepair().toBuilder()
                             .setCutoverEndPosition(endPosition)
+                            .setCommitStartedMs(state.getCommitStartedMs())
                             .build());
             deleteExpiredRepairs(transaction);
             discardSkippedStages(state, transaction);
@@ -155,6 +183,7 @@ public final class DirectiveApplier {
                 .setRepair(repair)
                 .setStepId(directive.getSequence())
                 .clearCommitPosition()
+                .setCommitStartedMs(directive.getCommitStartedMs())
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
         UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
         if (directive.hasNoticeSettings()) {
@@ -250,11 +279,13 @@ public final class DirectiveApplier {
     }
 
     /** A commit applies the repair that was previewed, whatever else its directive says. */
-    private static ResolvedRepair getReplayedRepair(UndoDirective directive, UndoState current) {
+    private static ResolvedRepair getReplayedRepair(UndoDirective directive, UndoState current, ShardReader reader) {
         if (current.getRepair().getUndo() != directive.getUndo() || current.getStep() != UNDO_STEP_REPLAY) {
             throw refuse(directive.getUndo(), "has not been replayed; run `undo replay` first");
         }
-        return current.getRepair();
+        return directive.getCommitStartedMs() == 0
+                ? current.getRepair()
+                : endRangeAtLoss(current.getRepair(), directive.getCommitStartedMs(), reader);
     }
 
     private static ResolvedRepair getCommittedRepair(long undo, ShardReader reader) {

@@ -1,0 +1,96 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.EmbeddedShard;
+import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.machine.Requests;
+
+class ForcedRecoveryTest extends UndoFixture {
+    private static final String CLIENT = "192.0.2.66";
+
+    @Test
+    void unfinishedCommitCancelsNoWriteAfterTheRecovery() {
+        replayCancellation();
+        directive.setStep(UndoStep.UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1);
+        call(ControlRequest.newBuilder().setDirectUndo(directive.clone().setPaused(true)));
+
+        commitAfterRecovery();
+
+        assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @Test
+    void lostCommitCancelsNoWriteAfterTheRecovery() {
+        replayCancellation();
+        directive.setCommitStartedMs(1);
+
+        commitAfterRecovery();
+
+        assertThat(hasFolder("Later")).isTrue();
+        assertThat(requestCatchUp(true).getUndos(0).getCommitStartedMs()).isOne();
+    }
+
+    @Test
+    void commitThatStartsAfterTheRecoveryKeepsItsRange() {
+        replayCancellation();
+        directive.setCommitStartedMs(Long.MAX_VALUE);
+
+        commitAfterRecovery();
+
+        assertThat(hasFolder("Later")).isFalse();
+    }
+
+    @Test
+    void recoveredShardAwaitsFeatureLevel3(@TempDir Path directory) throws IOException {
+        ShardOptions options = ShardOptions.defaults(directory).withClusterFeatureLevel(() -> FeatureLevel.RELEASE_0_2);
+        try (EmbeddedShard upgrading = new EmbeddedShard(options, service)) {
+            upgrading.createMailbox(ADDRESS, "", 0);
+
+            upgrading.forceRecovery();
+
+            assertThatThrownBy(() ->
+                            upgrading.call(Requests.deliver("invoice").build()).join())
+                    .hasMessageContaining("does not lead");
+        }
+    }
+
+    private void replayCancellation() {
+        call(Requests.createFolder("Cancelled").setClientAddress(CLIENT));
+        replayUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+    }
+
+    private void commitAfterRecovery() {
+        shard.forceRecovery();
+        requestCatchUp(false);
+        requestCatchUp(true);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        verifyUndo();
+        assertThat(hasFolder("Cancelled")).isFalse();
+    }
+
+    private CatchUpStatus requestCatchUp(boolean isComplete) {
+        return call(ControlRequest.newBuilder().setCatchUp(CatchUp.newBuilder().setIsComplete(isComplete)))
+                .getCatchUp();
+    }
+
+    private boolean hasFolder(String name) {
+        return readMailbox(
+                ADDRESS,
+                mailbox -> mailbox.getFolders().listAll().stream()
+                        .anyMatch(folder -> folder.getName().equals(name)));
+    }
+}
