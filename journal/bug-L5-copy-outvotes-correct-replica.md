@@ -18,8 +18,14 @@ peers is not rebuilt automatically. Each agreeing range costs three small calls.
 Release 0.2.0 wrote no marker, so a database without one counts as a copy unless it is the replica's first generation.
 
 **What remains.** An error that all replicas share is invisible. No comparison can find it, since it has only those replicas
-to compare; `error_in_all_replicas_is_invisible.py` shows that. The coordinator is not compared, which was not attempted: its
-state is built anew from a checksummed checkpoint and log at each start. A pass takes 6 days per TB at the default rate.
+to compare; `error_in_all_replicas_is_invisible.py` shows that. The files of that script's cluster
+are valid for a client that appended the changed bytes, and these must be served. A pass takes 6 days per TB at the default rate.
+
+**The coordinator** was not compared at all. Each replica now answers a status probe with a SHA-256 of its state, and `cluster status` names
+those that differ at one index. The digest omits audit texts, stored refusals and an undo's bookkeeping: a replica that starts from an
+earlier release's checkpoint may hold others than one that applies the same log anew. Nothing is rebuilt, because this state has no
+copy marker, and there is no alert. Each probe costs one serialization of the state. `CoordinatorStateMachineTest` and
+`ClusterDiagnosisTest` cover the two halves; no real cluster with differing replicas was run.
 
 **Tests.** `ReplicatedShardTest`: `replicaAndItsCopyDoNotOutvoteTheThird`, `copyVotesOnceAllReplicasHaveAgreedOnItsRows`.
 The first failed with the vote's independence ignored, and the second with the confirmation switched off, and with a missing marker

@@ -3,6 +3,7 @@ package org.mailrewind.admin.routes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndoReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.FeatureLevel;
@@ -44,6 +46,7 @@ final class ClusterDiagnosis {
         survey.listNodes().forEach(this::checkReplicas);
         survey.listNodes().forEach(this::checkDiskSpace);
         survey.listNodes().forEach(this::checkSlowness);
+        compareCoordinatorReplicas();
         checkPlacement();
         checkUpgrade();
         warnings.addAll(survey.getNodeWarnings());
@@ -88,10 +91,10 @@ final class ClusterDiagnosis {
 
     /** A shard cannot log the gap of a forced recovery below feature level 3, and does not serve without it. */
     private void checkRecoveredShards() {
-        if (Topologies.getFeatureLevel(survey.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
+        if (Topologies.getFeatureLevel(topology).isAtLeast(FeatureLevel.RELEASE_0_3)) {
             return;
         }
-        List<Integer> shards = IntStream.range(0, survey.getTopology().getShardsCount())
+        List<Integer> shards = IntStream.range(0, topology.getShardsCount())
                 .filter(shard -> survey.findLeader(shard)
                         .filter(leader ->
                                 Epochs.isRecoveryBetween(0, leader.report().getTerm()))
@@ -101,6 +104,22 @@ final class ClusterDiagnosis {
         if (!shards.isEmpty()) {
             addHealthProblem("after their forced recovery, shards " + shards + " need the end of the upgrade to serve;"
                     + " restart every running node on the new release, front-ends included");
+        }
+    }
+
+    private void compareCoordinatorReplicas() {
+        Map<StateDigest, Map<StateDigest, List<String>>> namesByCommand = new LinkedHashMap<>();
+        survey.getCoordinatorDigestsByName()
+                .forEach((name, digest) -> namesByCommand
+                        .computeIfAbsent(digest.toBuilder().clearSha256().build(), _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(digest, _ -> new ArrayList<>())
+                        .add(name));
+        for (Map<StateDigest, List<String>> namesByDigest : namesByCommand.values()) {
+            if (namesByDigest.size() > 1) {
+                problems.add("the coordinator's state differs between the nodes "
+                        + namesByDigest.values().stream().map(List::toString).collect(Collectors.joining(" and "))
+                        + "; stop the node that differs from the others, and start it with an empty data directory");
+            }
         }
     }
 

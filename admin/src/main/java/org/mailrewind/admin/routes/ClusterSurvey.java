@@ -21,6 +21,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.OpenUndoReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.StatusRequest;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
@@ -50,6 +51,7 @@ final class ClusterSurvey {
     private final List<String> nodeWarnings = new ArrayList<>();
     private final List<String> disputedNodeNames = new ArrayList<>();
     private final Map<String, NodeReport> reportsByName = new TreeMap<>();
+    private final Map<String, StateDigest> coordinatorDigestsByName = new TreeMap<>();
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
     private final Map<Integer, List<Replica>> replicasByGroup = new HashMap<>();
 
@@ -141,6 +143,10 @@ final class ClusterSurvey {
         return !Topologies.listHostedGroups(topology, node.getId()).isEmpty();
     }
 
+    Map<String, StateDigest> getCoordinatorDigestsByName() {
+        return coordinatorDigestsByName;
+    }
+
     List<String> getNodeWarnings() {
         return nodeWarnings;
     }
@@ -206,6 +212,9 @@ final class ClusterSurvey {
             disputedNodeNames.add(name);
         }
         response.getWarningsList().forEach(warning -> nodeWarnings.add(name + ": " + warning));
+        if (response.hasCoordinatorDigest()) {
+            coordinatorDigestsByName.put(name, response.getCoordinatorDigest());
+        }
         if (response.hasOpenUndo()) {
             openUndo = Optional.of(response.getOpenUndo());
         }

@@ -2,8 +2,10 @@ package org.mailrewind.admin.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndoReport;
+import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.UndoState;
@@ -41,6 +44,7 @@ class ClusterDiagnosisTest {
                             NodeDescription.newBuilder().setName("frontend1").setRole(NodeRole.NODE_ROLE_FRONTEND)));
 
     private Map<Integer, String> diskShortagesByNodeId = Map.of();
+    private Map<Integer, StateDigest> digestsByNodeId = Map.of();
 
     /** What every storage node answers beside its own report. */
     private final StatusResponse.Builder status =
@@ -73,6 +77,22 @@ class ClusterDiagnosisTest {
 
         assertThat(diagnosis.isHealthy()).isFalse();
         assertThat(diagnosis.getProblems()).singleElement().asString().startsWith("storage3 has the shortage");
+    }
+
+    @Test
+    void coordinatorReplicasAreComparedAtTheSameIndex() {
+        StateDigest first = StateDigest.newBuilder().setIndex(7).build();
+        StateDigest second =
+                first.toBuilder().setSha256(ByteString.copyFromUtf8("other")).build();
+
+        digestsByNodeId = Map.of(1, first, 2, second.toBuilder().setIndex(8).build(), 3, first);
+        assertThat(diagnoseCluster().getProblems()).isEmpty();
+
+        digestsByNodeId = Map.of(1, first, 2, second, 3, first);
+        assertThat(diagnoseCluster().getProblems())
+                .singleElement()
+                .asString()
+                .contains("[storage1, storage3] and [storage2]");
     }
 
     @Test
@@ -123,6 +143,7 @@ class ClusterDiagnosisTest {
         InMemoryNetwork network = new InMemoryNetwork();
         for (Node node : Topologies.listStorageNodes(topology.build())) {
             StatusResponse.Builder response = status.clone().setReport(createReport(node));
+            Optional.ofNullable(digestsByNodeId.get(node.getId())).ifPresent(response::setCoordinatorDigest);
             network.newServer(Topologies.getAddress(node)).register(NodeMethods.GET_STATUS, _ -> {
                 response.getReportBuilder().setClockMs(System.currentTimeMillis());
                 return CompletableFuture.completedFuture(response.build());

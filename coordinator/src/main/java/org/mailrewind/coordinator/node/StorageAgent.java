@@ -32,6 +32,7 @@ import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.ResumeResponse;
+import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
@@ -402,6 +403,7 @@ public final class StorageAgent implements AutoCloseable {
                 .setTimeDisputed(
                         clock.isDisputed() && findStampRefusal(() -> true).isPresent())
                 .addAllWarnings(groupHost.listWarnings());
+        findCoordinatorDigest().ifPresent(status::setCoordinatorDigest);
         findLeaderState()
                 .flatMap(States::findOpenUndo)
                 .ifPresent(undo -> status.getOpenUndoBuilder()
@@ -410,6 +412,17 @@ public final class StorageAgent implements AutoCloseable {
                         .setOpenedMs(undo.getOrigin().getTimeMs())
                         .setRunning(UndoDirectives.isRunning(undo)));
         return status.build();
+    }
+
+    private Optional<StateDigest> findCoordinatorDigest() {
+        return reconciler
+                .findReplica(Topologies.COORDINATOR_GROUP)
+                .filter(LocalReplica::isServing)
+                .flatMap(replica -> groupHost
+                        .findCoordinator()
+                        .map(coordinator -> coordinator
+                                .getStateMachine()
+                                .computeDigest(replica.getGroup().getStateIndex())));
     }
 
     private List<NodeReport> listLiveFrontends() {

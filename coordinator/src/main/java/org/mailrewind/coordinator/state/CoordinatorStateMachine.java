@@ -14,6 +14,9 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.StateDigest;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.model.Sha256;
 import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.StateMachine;
@@ -38,6 +41,12 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
     private final AtomicInteger failedCommandCount = new AtomicInteger();
     private volatile CoordinatorState state = CoordinatorState.getDefaultInstance();
 
+    /** Changes with {@link #state}. */
+    private volatile AppliedState appliedState = new AppliedState(0, state);
+
+    /** @param index of the last command, or zero for the state of a checkpoint */
+    private record AppliedState(long index, CoordinatorState state) {}
+
     public CoordinatorStateMachine(Listener listener) {
         this.listener = listener;
     }
@@ -45,6 +54,35 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
     /** Returns the state after the last applied command. Any thread may call. */
     public CoordinatorState getState() {
         return state;
+    }
+
+    /**
+     * Returns a digest of the state that decides requests to shards. It omits texts and bookkeeping, which two releases
+     * derive differently from one log. Any thread may call.
+     *
+     * @param checkpointIndex the index to report if no command has followed the checkpoint
+     */
+    public StateDigest computeDigest(long checkpointIndex) {
+        AppliedState applied = appliedState;
+        CoordinatorState.Builder compared = applied.state().toBuilder()
+                .clearAuditEntries()
+                .clearStoredResults()
+                .clearUndos();
+        for (Undo undo : applied.state().getUndosList()) {
+            compared.addUndos(Undo.newBuilder()
+                    .setId(undo.getId())
+                    .setState(undo.getState())
+                    .setRewindPoint(undo.getRewindPoint())
+                    .setScope(undo.getScope())
+                    .setRepair(undo.getRepair())
+                    .addAllSkippedAddresses(undo.getSkippedAddressesList()));
+        }
+        return StateDigest.newBuilder()
+                .setIndex(applied.index() != 0 ? applied.index() : checkpointIndex)
+                .setTimeMs(compared.getTimeMs())
+                .setSha256(ByteString.copyFrom(
+                        Sha256.createDigest().digest(compared.build().toByteArray())))
+                .build();
     }
 
     /** Returns how many commands have thrown something other than a refusal. Any thread may call. */
@@ -76,6 +114,8 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
                             .setCode(FailureCode.FAILURE_CODE_INTERNAL)
                             .setMessage("the command failed and changed nothing: " + e))
                     .build();
+        } finally {
+            appliedState = new AppliedState(index, state);
         }
     }
 
@@ -106,11 +146,13 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
                 CoordinatorState.parser(), ByteString.copyFrom(Files.readAllBytes(directory.resolve(CHECKPOINT_FILE))));
         LogRecords.parseFeatureLevel(stored.getTopology().getFeatureLevel());
         state = stored;
+        appliedState = new AppliedState(0, state);
         listener.onStateChange();
     }
 
     @Override
     public void reset() {
         state = CoordinatorState.getDefaultInstance();
+        appliedState = new AppliedState(0, state);
     }
 }

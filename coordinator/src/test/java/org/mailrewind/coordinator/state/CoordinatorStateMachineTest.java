@@ -13,6 +13,7 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.PlacementUpdate;
+import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.raft.HaltException;
 
@@ -60,6 +61,22 @@ class CoordinatorStateMachineTest implements CoordinatorStateMachine.Listener {
         assertThat(machine.getFailedCommandCount()).isEqualTo(1);
         assertThat(applyCommand(Command.newBuilder().setSetFilter("keep;")).getId())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void digestShowsADifferentStateAtTheSameIndex() {
+        StateDigest digest = computeDigestWithFilter("keep;");
+
+        assertThat(digest.getIndex()).isOne();
+        assertThat(computeDigestWithFilter("keep;")).isEqualTo(digest);
+        assertThat(computeDigestWithFilter("stop;").getSha256()).isNotEqualTo(digest.getSha256());
+    }
+
+    private StateDigest computeDigestWithFilter(String source) {
+        machine.reset();
+        applyCommand(Command.newBuilder().setBootstrap(Topology.newBuilder().setEpoch(1)));
+        applyCommand(Command.newBuilder().setSetFilter(source));
+        return machine.computeDigest(0);
     }
 
     private CoordinatorResponse applyCommand(Command.Builder command) {
