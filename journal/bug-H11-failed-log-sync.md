@@ -17,11 +17,15 @@ each time.
 **Still open.**
 
 - A damaged replica that is one uncommitted entry ahead, after a restart of all nodes, waits for `cluster resume`, which loses
-  nothing. The others' files are the same as if that entry was committed and one of them was restored, so going on unasked
-  could lose it (`damaged_log_with_uncommitted_entry_stops_shard.py`).
+  nothing. No general fix exists (`damaged_log_with_uncommitted_entry_stops_shard.py`). In a second execution, follower B is copied just
+  before that entry and then syncs it, the leader answers the client, all lose power, and B is restored. The leader's record of the commit is
+  not synced, so all files can be equal in both. Only one disk has lost data undetected, so the second execution must not continue without
+  the entry. The damaged log cannot supply it, if the damage includes that entry. Copying it where it is readable was not attempted.
 - A node that cannot read its log at a start exits, and its service manager starts it again. That is intended: treating a read
   error as damage would cut a log that may be intact.
-- A forced recovery from a database that does not open fails, and its repetition takes the next best replica. Not attempted.
+- A forced recovery fails if RocksDB's `MANIFEST` is damaged in both the database and its checkpoint, and its repetition takes the next best
+  replica (`unopenable_database_fails_recovery.py --scenario manifest`). A database that does not open because of a table file is salvaged.
+  The Java binding has no `RepairDB`.
 
 **Tests.** `WriteAheadLogTest.repairWritesTheUnsyncedRecordsAgain` failed without the second write, and
 `RecoveryTest.replicaStaysOutOfServiceUntilItsLogIsWritable` without the repair. The latter had expected the halt; it still

@@ -35,13 +35,24 @@ its term and vote, and votes only for a log that reaches the discarded entry. Su
 - A record per log alone. If an empty directory ran in between, the old one would match its record but lack the other's
   promises. A link per address names the last log.
 
-**Still open.**
+**What no fix can do.** Each row has two executions in which every running process has the same files, memory and messages, so any program
+acts alike in both. A, B and C are the replicas. A restore is a block-level copy and a reboot.
 
-| Id | Case | Why |
-| --- | --- | --- |
-| L3, L4 | The restored machines have rebooted, and no replica that answers learned of a write after the copy. | The storage nodes then have exactly the files and memory of a run in which the restored nodes stopped at the time of the copy, and that run must resume. A front-end that has kept running saw the acknowledgement, but replies carry no log position; that was not attempted. |
-| H10 | The second node's machine or container restarts, or the whole cluster does. | These are the states of L4, in which going on loses mail. |
-| H10 | After a demotion, the first node's return does not replace a second. | The remaining voter would have to change the configuration without a quorum. The fence depends on joint consensus ([model check](discarding-replicas.md)), so that was not attempted. |
+| Id | Must serve | Must wait | Choice |
+| --- | --- | --- | --- |
+| L3 | C stops. A and B lose power at time t. All start. | C stops. A and B are copied at t, acknowledge an email, and are restored. All start. | Serve: otherwise every power failure needs an operator. |
+| H10, one reboot | A is cut off. B loses power at t, and C dies. A and B meet. | A is cut off. B is copied at t, and acknowledges an email with C. C dies, and B is restored. A and B meet. | Wait |
+| H10, two restarts | C dies, and A and B are killed and start again. | A and B are killed. C is recovered by force, acknowledges an email and is cut off. A and B start again. | Wait |
+| L4 | As for one reboot, followed by `cluster resume` | The same | Serve: the command is the operator's statement that nothing was restored. |
+
+A front-end that has kept running could tell the two apart if replies carried log positions. That was not built. It would narrow the cases and not
+close them, since the same power failure can restart the front-ends.
+
+**H10 after a demotion** is a choice between two outages. The voters are A and B, and C is a learner. Today, B can reboot while C stays dead,
+and the group continues; the demotion exists for that. Suppose that B and C could also continue without A. Let A be cut off, B be copied,
+B and C acknowledge an email, C die, and B be restored. When A and B meet, they see what they see after a plain reboot of B, and serve without the
+email, although only one disk has lost data. So for each voter, either its reboot or its continuing with the learner must wait. The first is far
+more common while a node is away for days.
 
 A snapshot of a virtual machine that includes its memory also restores the runtime record. It defeats the fence in any case,
 because the process does not restart.

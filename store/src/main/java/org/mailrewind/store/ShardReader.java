@@ -33,7 +33,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** The deliveries of one time bucket whose verdict had this filter version and first folder. */
     public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
 
-    /** @param undo the undo whose commit activated it, or zero */
+    /** A filter version, with the undo whose commit activated it or zero. */
     public record StoredFilter(long version, String source, long undo) {}
 
     final Rows rows;
