@@ -45,9 +45,14 @@ final class UpgradePlanner {
         if (level == FeatureLevel.LATEST) {
             return Optional.empty();
         }
+        Set<String> connectedFrontends = topology.getNodesList().stream()
+                .flatMap(node -> reports.apply(node).stream())
+                .flatMap(report -> report.getConnectedFrontendsList().stream())
+                .collect(Collectors.toSet());
         List<Node> awaited = topology.getNodesList().stream()
-                .filter(node ->
-                        silenceMs.applyAsLong(node) < getAbsenceTimeout(node).toMillis())
+                .filter(node -> silenceMs.applyAsLong(node)
+                                < getAbsenceTimeout(node).toMillis()
+                        || connectedFrontends.contains(node.getDescription().getName()))
                 .toList();
         List<NodeReport> upgraded = awaited.stream()
                 .flatMap(node -> reports.apply(node).stream())

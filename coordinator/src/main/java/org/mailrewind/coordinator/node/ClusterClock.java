@@ -35,6 +35,9 @@ public final class ClusterClock implements InstantSource {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final Duration TIMEOUT = Duration.ofMillis(750);
 
+    /** A dispute outlasts a few lost samples, but not the node whose clock disagreed. */
+    static final Duration DISPUTE_TIMEOUT = Duration.ofSeconds(5);
+
     /** A response, which the source created between two readings of this node's monotonic clock. */
     private record Sample(ClockResponse response, long sentUs, long receivedUs) {}
 
@@ -62,7 +65,7 @@ public final class ClusterClock implements InstantSource {
     private final LongSupplier monotonicNanos;
     private volatile long offsetUs;
     private volatile boolean hasSynchronized;
-    private volatile boolean disputed;
+    private volatile long disputeEndUs = Long.MIN_VALUE;
 
     /** Starts at the time of {@code systemClock}, and serves both times to the other nodes. */
     public ClusterClock(RpcServer server, RpcClient client, InstantSource systemClock, LongSupplier monotonicNanos) {
@@ -90,7 +93,7 @@ public final class ClusterClock implements InstantSource {
 
     /** Returns whether several clocks answer, but disagree so that this node has never synchronized. */
     boolean isDisputed() {
-        return disputed;
+        return !hasSynchronized && getMonotonicUs() < disputeEndUs;
     }
 
     /** Returns how far this node's system clock is ahead of the cluster's time. */
@@ -114,8 +117,9 @@ public final class ClusterClock implements InstantSource {
         moveOffsetInto(range);
         if (range.maxUs() - range.minUs() <= TOLERANCE_US) {
             hasSynchronized = true;
+        } else {
+            disputeEndUs = getMonotonicUs() + TimeUnit.MICROSECONDS.convert(DISPUTE_TIMEOUT);
         }
-        disputed = !hasSynchronized;
     }
 
     /** A node that restarts has lost its offset, but the nodes that kept running still know the agreed time. */
@@ -126,7 +130,6 @@ public final class ClusterClock implements InstantSource {
         if (!synchronizedSamples.isEmpty()) {
             moveOffsetInto(OffsetRange.of(synchronizedSamples, ClockResponse::getClusterTimeUs));
             hasSynchronized = true;
-            disputed = false;
         }
     }
 

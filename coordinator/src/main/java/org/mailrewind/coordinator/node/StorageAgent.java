@@ -353,6 +353,9 @@ public final class StorageAgent implements AutoCloseable {
 
     private void sendHeartbeat() {
         NodeReport.Builder report = createReport();
+        listLiveFrontends()
+                .forEach(frontend ->
+                        report.addConnectedFrontends(frontend.getDescription().getName()));
         double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
         long readMs = readProbe.takeDelayMs();
         delayMeter

@@ -39,6 +39,7 @@ class UpgradePlannerTest {
     private final Map<String, Integer> levels =
             new HashMap<>(Map.of("storage", LATEST_NUMBER, "frontend", LATEST_NUMBER));
 
+    private final List<String> connectedFrontends = new ArrayList<>();
     private final List<ReplicaReport> replicas = new ArrayList<>();
     private CoordinatorState state = CoordinatorState.getDefaultInstance();
     private long reportedEpoch;
@@ -91,6 +92,19 @@ class UpgradePlannerTest {
     void absentFrontendIsNotAwaited() {
         levels.remove("frontend");
         silenceMs = UpgradePlanner.FRONTEND_ABSENCE_TIMEOUT.toMillis();
+        runSteps();
+        assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
+    }
+
+    @Test
+    void frontendThatOnlyAnotherNodeHearsIsAwaited() {
+        addFrontend("partitioned");
+        connectedFrontends.add("partitioned");
+        silenceMs = UpgradePlanner.STORAGE_ABSENCE_TIMEOUT.toMillis();
+        runSteps();
+        assertLevels(FeatureLevel.RELEASE_0_1, FeatureLevel.RELEASE_0_1);
+
+        connectedFrontends.clear();
         runSteps();
         assertLevels(FeatureLevel.LATEST, FeatureLevel.LATEST);
     }
@@ -175,6 +189,7 @@ class UpgradePlannerTest {
                         .map(level -> NodeReport.newBuilder()
                                 .setEpoch(reportedEpoch)
                                 .addAllReplicas(replicas)
+                                .addAllConnectedFrontends(connectedFrontends)
                                 .setSupportedFeatureLevel(level)
                                 .build()),
                 node -> levels.containsKey(node.getDescription().getName()) ? 0 : silenceMs);

@@ -67,6 +67,23 @@ class ClusterClockTest {
         assertClusterTime(0);
     }
 
+    @Test
+    void disputeEndsOnceTheOtherClockHasStoppedAnswering() {
+        errorsMs[1] = HOUR_MS;
+        startNodes(2);
+        ClusterClock survivor = clocks.getFirst();
+        survivor.synchronize(sources);
+        List<NodeAddress> remainingSources = List.of(sources.get(0), sources.get(2));
+
+        survivor.synchronize(remainingSources);
+        assertThat(survivor.isDisputed()).isTrue();
+
+        trueTimeMs += ClusterClock.DISPUTE_TIMEOUT.toMillis();
+        survivor.synchronize(remainingSources);
+        assertThat(survivor.isDisputed()).isFalse();
+        assertThat(survivor.isSynchronized()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-HOUR_MS, HOUR_MS})
     void followsAStepOfTheMajority(long stepMs) {
