@@ -8,11 +8,19 @@
 - **Rejected:** a higher limit only moves the threshold, and the index needs up to 32 bytes per byte of header. Refusing in the front-end,
   whatever the filter, was built first; it bounced mail that no filter could misjudge.
 - **Cost:** such an email is bounced.
-- **What remains:** an undo or `filter test` sees 512 KiB of an email that was accepted before this fix, or under a filter that did not test that field.
-  Replay reads header fields from columns and from a stored block of at most 1 MiB, and cannot refuse mail that has had its 250.
-  `header_padding_evades_repair.py` shows it.
 - **Tests:** `ShardHostTest.emailWithAFieldThatTheFilterWouldNotSeeIsRefused` and
   `DeliveryFailureTest.onlyALargeHeaderMakesAnExceededLimitPermanent`, which failed without the fix. `header_padding_evades_filter.py` exits with 0.
+
+## In an undo
+
+An undo cannot refuse mail that was accepted by an earlier release, or under a filter that did not test the field. It saw 512 KiB, and so did `filter test`.
+
+- **Fix:** from rules version 3, `FilterEvaluator` reads such an email's whole header and gives the script only the fields that it may test. `spamtest` and
+  `duplicate` now declare their fields, so they no longer count as testing all, in live delivery too. The shortcut for edited filters skips these emails.
+- **Limit:** if the tested fields themselves exceed 512 KiB, the run is a runtime error, after which RFC 5228 2.10.6 keeps the email in INBOX. No test sees a part
+  of them. Evaluating them would take up to 1.6 GB, so any sender could make a mailbox fail every later undo. A script that takes a field's name from a variable may test all.
+- **Cost:** one read of the whole email, with the memory reservation of a `body` test.
+- **Tests:** `LargeHeaderReplayTest`, which failed without the fix. `header_padding_evades_repair.py` exits with 0.
 
 ## The rest of W16
 

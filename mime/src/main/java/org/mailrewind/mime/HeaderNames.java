@@ -44,7 +44,8 @@ public final class HeaderNames {
     }
 
     public boolean contains(String name) {
-        return !name.isEmpty() && findSlot(name.getBytes(US_ASCII), 0, name.length()) != ABSENT;
+        byte[] bytes = name.getBytes(US_ASCII);
+        return bytes.length > 0 && findSlot(bytes, 0, bytes.length) != ABSENT;
     }
 
     public int getSlotCount() {

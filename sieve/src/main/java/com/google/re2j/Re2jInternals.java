@@ -5,9 +5,6 @@ public final class Re2jInternals {
     private static final char FIRST_VARIANT = 0x1C80;
     private static final char LAST_VARIANT = 0x1C88;
 
-    /** The library's compiler recurses once per level. */
-    private static final int MAX_TREE_DEPTH = 1000;
-
     private Re2jInternals() {}
 
     /**
@@ -25,19 +22,19 @@ public final class Re2jInternals {
     /**
      * Returns an upper bound of the instructions that {@code regex} compiles to, or {@link Integer#MAX_VALUE}.
      *
-     * @throws PatternSyntaxException if {@code regex} is invalid
+     * @throws PatternSyntaxException if {@code regex} is invalid, or its syntax tree is deeper than {@code maxDepth}
      */
-    public static long countInstructions(String regex) {
-        return countInstructions(Parser.parse(regex, RE2.PERL), 0);
+    public static long countInstructions(String regex, int maxDepth) {
+        return countInstructions(Parser.parse(regex, RE2.PERL), maxDepth);
     }
 
-    private static long countInstructions(Regexp node, int depth) {
-        if (depth > MAX_TREE_DEPTH) {
+    private static long countInstructions(Regexp node, int maxDepth) {
+        if (maxDepth < 0) {
             throw new PatternSyntaxException("expression nests too deeply");
         }
         long count = node.op == Regexp.Op.LITERAL ? node.runes.length : 2;
         for (int index = 0; node.subs != null && index < node.subs.length; index++) {
-            count += countInstructions(node.subs[index], depth + 1) + (node.op == Regexp.Op.ALTERNATE ? 1 : 0);
+            count += countInstructions(node.subs[index], maxDepth - 1) + (node.op == Regexp.Op.ALTERNATE ? 1 : 0);
         }
         int copyCount = node.op == Regexp.Op.REPEAT ? Math.max(1, Math.max(node.min, node.max)) : 1;
         return Math.min(count * copyCount, Integer.MAX_VALUE);

@@ -30,10 +30,11 @@ final class DuplicateCompiler {
     private DuplicateCompiler() {}
 
     static Condition compileTest(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
-        plan.markReadsAnyHeader();
+        List<String> defaultFields = List.of("Message-ID");
+        plan.addUnindexedHeaders(defaultFields);
         plan.markTracksDuplicates();
         Function<Evaluation, String> handle = _ -> "";
-        Function<Evaluation, Stream<ByteRange>> ids = evaluation -> evaluation.decodeFields(List.of("Message-ID"));
+        Function<Evaluation, Stream<ByteRange>> ids = evaluation -> evaluation.decodeFields(defaultFields);
         long seconds = DuplicateTracker.MAX_WINDOW.toSeconds();
         Set<String> tags = new HashSet<>();
         while (reader.peek().kind() == Kind.TAG) {
@@ -49,6 +50,7 @@ final class DuplicateCompiler {
                     if (reader.peek().kind() == Kind.STRING && reader.hasVariables(List.of(reader.peek()))) {
                         plan.markComputesHeaderName();
                     }
+                    plan.addUnindexedHeaders(List.of(reader.peek().text()));
                     Function<Evaluation, List<String>> name = reader.readArgument("a header name in quotes", List::of);
                     ids = evaluation -> evaluation.decodeFields(name.apply(evaluation));
                 }

@@ -188,7 +188,7 @@ final class Evaluation {
         return headers;
     }
 
-    /** Finds fields that have no slot. The compiler must have called {@link ScanPlan.Builder#markReadsAnyHeader}. */
+    /** Finds fields that have no slot. {@link ScanPlan#mayReadField} must hold for {@code names}. */
     Stream<HeaderField> streamFields(List<String> names) {
         return names.stream().flatMap(getHeaderBlock()::streamFields);
     }

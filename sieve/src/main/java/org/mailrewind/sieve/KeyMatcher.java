@@ -18,18 +18,20 @@ interface KeyMatcher {
     /**
      * With {@code captures}, a successful {@code :matches} or {@code :regex} sets the match variables.
      *
+     * @param isStored whether {@code keys} are constants of a script that has been accepted before
      * @param memory gets an upper bound of the matcher's size first
      * @throws IllegalArgumentException if a key is not a valid regular expression
      */
-    static KeyMatcher create(MatchOptions options, List<String> keys, boolean captures, LongConsumer memory) {
+    static KeyMatcher create(
+            MatchOptions options, List<String> keys, boolean captures, boolean isStored, LongConsumer memory) {
         if (captures && options.getMatchType().hasCaptures()) {
             return createCapturing(keys.stream()
-                    .map(key -> compilePattern(options, key, memory))
+                    .map(key -> compilePattern(options, key, isStored, memory))
                     .toList());
         }
         if (options.getMatchType() == MatchType.REGEX) {
             List<RegexPattern> patterns = keys.stream()
-                    .map(key -> new RegexPattern(key, options.getCollation(), memory))
+                    .map(key -> new RegexPattern(key, options.getCollation(), isStored, memory))
                     .toList();
             return (values, evaluation) -> values.anyMatch(
                     value -> patterns.stream().anyMatch(pattern -> pattern.matches(value, evaluation::addMemory)));
@@ -42,9 +44,9 @@ interface KeyMatcher {
     }
 
     private static BiFunction<ByteRange, Evaluation, @Nullable List<String>> compilePattern(
-            MatchOptions options, String key, LongConsumer memory) {
+            MatchOptions options, String key, boolean isStored, LongConsumer memory) {
         if (options.getMatchType() == MatchType.REGEX) {
-            RegexPattern pattern = new RegexPattern(key, options.getCollation(), memory);
+            RegexPattern pattern = new RegexPattern(key, options.getCollation(), isStored, memory);
             return (value, evaluation) -> pattern.findCaptures(value, evaluation::addMemory);
         }
         memory.accept(WildcardPattern.estimateSizeBytes(key));

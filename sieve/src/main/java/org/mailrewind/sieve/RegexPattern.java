@@ -20,6 +20,9 @@ final class RegexPattern {
     private static final Pattern ELEMENT = Pattern.compile(
             "\\\\Q.*?\\\\E|\\\\.|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*]|\\{(?:\\d+,)?(\\d{1,9}),?}|.", Pattern.DOTALL);
 
+    /** The library's compiler recurses once per level. */
+    private static final int MAX_TREE_DEPTH = 1000;
+
     private static final int KEY_OVERHEAD_BYTES = 768;
     private static final int BYTES_PER_INSTRUCTION = 96;
 
@@ -40,10 +43,11 @@ final class RegexPattern {
     private final long searchBytes;
 
     /**
+     * @param isStored whether {@code key} is a constant of an accepted script; release 0.2.0 had no limit on its depth
      * @param memory gets an upper bound of the compiled key's size first
      * @throws IllegalArgumentException if {@code key} is invalid or too large
      */
-    RegexPattern(String key, Collation collation, LongConsumer memory) {
+    RegexPattern(String key, Collation collation, boolean isStored, LongConsumer memory) {
         checkSize(key);
         memory.accept(KEY_OVERHEAD_BYTES
                 + (long) key.length() * BYTES_PER_KEY_CHARACTER
@@ -52,7 +56,7 @@ final class RegexPattern {
         int caseFlag = collation == Collation.ASCII_CASEMAP ? Pattern.CASE_INSENSITIVE : 0;
         try {
             // checkSize reads some keys differently from the library, so it is no bound for a hostile one.
-            instructionCount = Re2jInternals.countInstructions(key);
+            instructionCount = Re2jInternals.countInstructions(key, isStored ? Integer.MAX_VALUE : MAX_TREE_DEPTH);
             memory.accept(instructionCount * BYTES_PER_INSTRUCTION);
             pattern = Pattern.compile(key, Pattern.DOTALL | Pattern.LONGEST_MATCH | caseFlag);
         } catch (PatternSyntaxException e) {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderNames;
@@ -20,7 +22,7 @@ final class ScanPlan {
     private final List<ValueSource> sources;
     private final List<Search> searches;
     private final boolean readsFolders;
-    private final boolean readsAnyHeader;
+    private final Set<String> unindexedNames;
     private final boolean computesHeaderName;
     private final boolean tracksDuplicates;
 
@@ -33,7 +35,7 @@ final class ScanPlan {
                         new SubstringSearch(search.keysByTest(), search.scope().collation())))
                 .toList();
         readsFolders = builder.readsFolders;
-        readsAnyHeader = builder.readsAnyHeader;
+        unindexedNames = builder.unindexedNames;
         computesHeaderName = builder.computesHeaderName;
         tracksDuplicates = builder.tracksDuplicates;
     }
@@ -60,7 +62,11 @@ final class ScanPlan {
 
     /** Whether the script can read header fields that have no slot. */
     boolean readsAnyHeader() {
-        return readsAnyHeader;
+        return computesHeaderName || tracksDuplicates || !unindexedNames.isEmpty();
+    }
+
+    boolean mayReadField(String name) {
+        return computesHeaderName || headerNames.contains(name) || unindexedNames.contains(name);
     }
 
     boolean computesHeaderName() {
@@ -83,13 +89,13 @@ final class ScanPlan {
         private final Map<ValueSource, Integer> sourceIds = new LinkedHashMap<>();
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
+        private final Set<String> unindexedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         private final LongConsumer memory;
         private boolean isNewScript;
         private int bodyTestCount;
         private long substringBytes;
         private long prefilterBytes;
         private boolean readsFolders;
-        private boolean readsAnyHeader;
         private boolean computesHeaderName;
         private boolean tracksDuplicates;
 
@@ -159,12 +165,12 @@ final class ScanPlan {
             readsFolders = true;
         }
 
-        void markReadsAnyHeader() {
-            readsAnyHeader = true;
+        /** Declares header fields that a test reads without a slot. */
+        void addUnindexedHeaders(List<String> names) {
+            unindexedNames.addAll(names);
         }
 
         void markComputesHeaderName() {
-            markReadsAnyHeader();
             computesHeaderName = true;
         }
 

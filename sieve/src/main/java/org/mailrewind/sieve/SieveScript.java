@@ -153,6 +153,10 @@ public final class SieveScript {
         return newVersion == version ? this : new SieveScript(this, newVersion);
     }
 
+    public DecodingVersion getVersion() {
+        return version;
+    }
+
     /** Whether the script has a {@code body} test. If not, {@link SieveInput#email} is never called. */
     public boolean readsBody() {
         return readsBody;
@@ -160,7 +164,7 @@ public final class SieveScript {
 
     /** Whether a test may read the header fields named {@code name}. */
     public boolean mayReadField(String name) {
-        return plan.readsAnyHeader() || plan.getHeaderNames().contains(name);
+        return plan.mayReadField(name);
     }
 
     /** Whether the script has a {@code mailboxexists} test. If not, {@link SieveInput#folderExists} is never called. */

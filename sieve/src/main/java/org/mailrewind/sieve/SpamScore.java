@@ -20,11 +20,17 @@ final class SpamScore {
     private static final Pattern THRESHOLD = Pattern.compile("(?:\\d ?/ ?|\\brequired=)" + NUMBER);
     private static final List<String> SCORE_FIELDS =
             List.of("X-Spamd-Result", "X-Spam-Status", "X-Rspamd-Score", "X-Spam-Score");
+    private static final List<String> LEVEL_FIELDS = List.of("X-Spam-Level");
 
     /** Keeps a product such as 0.29 * 100 from being rounded down. */
     private static final double ROUNDING_MARGIN = 0.001;
 
     private SpamScore() {}
+
+    static void declareFields(ScanPlan.Builder plan) {
+        plan.addUnindexedHeaders(SCORE_FIELDS);
+        plan.addUnindexedHeaders(LEVEL_FIELDS);
+    }
 
     /** Returns 1 to 10, or 0 to 100 with {@code percent}; empty if no scanner has seen the email. */
     static List<ByteRange> readResult(Evaluation evaluation, boolean percent) {
@@ -50,7 +56,7 @@ final class SpamScore {
             }
         });
         evaluation
-                .decodeFields(List.of("X-Spam-Level"))
+                .decodeFields(LEVEL_FIELDS)
                 .forEach(asterisks -> ratios.add(asterisks.getLength() / DEFAULT_THRESHOLD));
         return ratios.build().max();
     }

@@ -215,7 +215,7 @@ final class TestCompiler {
 
     private Condition compileSpamTest(Token name) throws SieveSyntaxException {
         reader.checkExtension(name, reader.hasExtension("spamtestplus") ? "spamtestplus" : "spamtest");
-        plan.markReadsAnyHeader();
+        SpamScore.declareFields(plan);
         MatchOptions options = new MatchOptions(reader, name);
         // RFC 5235 3.1: an email that was not scanned has the result 0 and the count 0.
         List<ByteRange> unscanned = options.getMatchType() == MatchType.COUNT ? List.of() : List.of(ByteRange.of("0"));
@@ -293,7 +293,9 @@ final class TestCompiler {
         }
         if (!reader.hasVariables(keys)) {
             Function<Evaluation, KeyMatcher> matcher = reader.bindParser(
-                    keys, texts -> KeyMatcher.create(options, keySplitter.apply(texts), captures, plan::addMemory));
+                    keys,
+                    texts -> KeyMatcher.create(
+                            options, keySplitter.apply(texts), captures, !plan.isNewScript(), plan::addMemory));
             return evaluation -> matcher.apply(evaluation).matchValues(values.apply(evaluation), evaluation);
         }
         Function<Evaluation, List<String>> texts = reader.bindParser(keys, keySplitter);
@@ -301,7 +303,7 @@ final class TestCompiler {
             long startBytes = evaluation.getMemoryBytes();
             KeyMatcher matcher;
             try {
-                matcher = KeyMatcher.create(options, texts.apply(evaluation), captures, evaluation::addMemory);
+                matcher = KeyMatcher.create(options, texts.apply(evaluation), captures, false, evaluation::addMemory);
             } catch (IllegalArgumentException e) {
                 throw new SieveRuntimeException(e);
             }

@@ -1,6 +1,7 @@
 package org.mailrewind.sieve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,16 @@ class RegexPatternTest {
         assertThat(chars.charAt(5)).isEqualTo(expected.charAt(5));
     }
 
+    /** A flag group lets a repetition follow another, so this key nests 1,010 levels within the limit on elements. */
+    @Test
+    void onlyANewScriptIsRefusedForTheDepthOfAKey() throws SieveSyntaxException {
+        String source = "require \"regex\"; if header :regex \"To\" \"a" + "{1}(?i)".repeat(1010) + "\" { discard; }";
+
+        assertThat(SieveScript.compile(source).mayReadField("To")).isTrue();
+        assertThatThrownBy(() -> SieveScript.compileNew(source, _ -> {})).hasMessageContaining("nests too deeply");
+    }
+
     private static boolean matches(String key, Collation collation, String value) {
-        return new RegexPattern(key, collation, _ -> {}).matches(ByteRange.of(value), _ -> {});
+        return new RegexPattern(key, collation, false, _ -> {}).matches(ByteRange.of(value), _ -> {});
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import java.io.ByteArrayOutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -7,12 +8,16 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.EmailSource;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.UndoRules;
@@ -26,6 +31,7 @@ import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.SieveTarget;
+import org.mailrewind.store.EmailTable;
 
 /** Runs a filter in the one way that live delivery, replay and {@code filter test} share. */
 public final class FilterEvaluator {
@@ -36,6 +42,11 @@ public final class FilterEvaluator {
 
     /** The shards of a node share a compiled script. Its entry lasts while the script and its first source are in use. */
     private static final Map<String, WeakReference<SieveScript>> SCRIPTS_BY_SOURCE = new WeakHashMap<>();
+
+    /** RFC 5228 2.10.6 keeps the email. */
+    private static final Verdict RUNTIME_ERROR_VERDICT = Verdict.newBuilder()
+            .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
+            .build();
 
     private FilterEvaluator() {}
 
@@ -82,7 +93,7 @@ public final class FilterEvaluator {
      * estimate throws as {@link MemoryMeter#accept} does if it cannot get the rest.
      *
      * @param header the header block as the store keeps it
-     * @param email read only if a {@code body} test is reached
+     * @param email read only if a {@code body} test is reached, or if {@link #isLargeHeader} holds
      */
     public static Verdict evaluate(
             SieveScript script,
@@ -92,12 +103,62 @@ public final class FilterEvaluator {
             EmailSource email,
             Predicate<String> folderExists,
             DuplicateTracker duplicates) {
-        try (MemoryBudget.Reservation memory = sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !script.readsBody()
-                ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
-                : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
-                        .join()) {
-            return evaluateReserved(script, envelope, sizeBytes, header, email, folderExists, duplicates, null, memory);
+        return evaluateEdited(
+                script, envelope, sizeBytes, header, UnaryOperator.identity(), email, folderExists, duplicates);
+    }
+
+    /** Like {@link #evaluate}, but header tests see what {@code headerEditor} returns for the email's header block. */
+    public static Verdict evaluateEdited(
+            SieveScript script,
+            Envelope envelope,
+            int sizeBytes,
+            ByteBuffer header,
+            UnaryOperator<ByteBuffer> headerEditor,
+            EmailSource email,
+            Predicate<String> folderExists,
+            DuplicateTracker duplicates) {
+        boolean isLargeHeader = isLargeHeader(script.getVersion(), header.remaining());
+        try (MemoryBudget.Reservation memory =
+                sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !(script.readsBody() || isLargeHeader)
+                        ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
+                        : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
+                                .join()) {
+            ByteBuffer fields = isLargeHeader
+                    ? selectTestedFields(script, headerEditor.apply(readWholeHeader(header, email)))
+                    : headerEditor.apply(header);
+            return fields == null
+                    ? RUNTIME_ERROR_VERDICT
+                    : evaluateReserved(
+                            script, envelope, sizeBytes, fields, email, folderExists, duplicates, null, memory);
         }
+    }
+
+    /** Returns whether {@link #evaluate} searches the email for the fields beyond {@link SieveScript#MAX_HEADER_BYTES}. */
+    public static boolean isLargeHeader(DecodingVersion version, int headerSizeBytes) {
+        return headerSizeBytes > SieveScript.MAX_HEADER_BYTES && version.isAtLeast(DecodingVersion.RELEASE_0_3);
+    }
+
+    /** Appends to {@code header} the part of the email's header block that the store keeps only in its chunks. */
+    private static ByteBuffer readWholeHeader(ByteBuffer header, EmailSource email) {
+        ByteBuffer whole = email.readWhole().slice();
+        int tailSizeBytes = HeaderBlock.findEnd(whole) - EmailTable.MAX_STORED_HEADER_BYTES;
+        return tailSizeBytes <= 0
+                ? header
+                : ByteBuffer.allocate(header.remaining() + tailSizeBytes)
+                        .put(header.duplicate())
+                        .put(whole.slice(EmailTable.MAX_STORED_HEADER_BYTES, tailSizeBytes))
+                        .flip();
+    }
+
+    /** Returns the fields that {@code script} may test, or null if they exceed {@link SieveScript#MAX_HEADER_BYTES}. */
+    private static @Nullable ByteBuffer selectTestedFields(SieveScript script, ByteBuffer header) {
+        ByteArrayOutputStream selected = new ByteArrayOutputStream();
+        HeaderBlock.of(header)
+                .streamFields()
+                .filter(field -> script.mayReadField(field.getName()))
+                .takeWhile(_ -> selected.size() <= SieveScript.MAX_HEADER_BYTES)
+                .forEach(field -> selected.writeBytes(field.getRawBytes()));
+        return selected.size() > SieveScript.MAX_HEADER_BYTES ? null : ByteBuffer.wrap(selected.toByteArray());
     }
 
     /** Like {@link #evaluate}, but never waits. {@code memory} is empty or from {@link #reserveMemory}, and may grow. */

@@ -80,6 +80,7 @@ final class RepairEvaluator {
         DecodingVersion version = plan.getDecodingVersion(undo);
         Program detector = plan.hasVersion3(undo)
                         && plan.trustsRecordedVerdict(delivery)
+                        && !hasLargeHeader(version, delivery)
                         && hasAllFolders(delivery.getVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
                 : null;
@@ -193,11 +194,12 @@ final class RepairEvaluator {
         DecodingVersion version = usesRecordedFilter && plan.hasVersion3(Math.max(rescanUndo, filterUndo))
                 ? plan.getRecordedDecodingVersion(delivery)
                 : plan.getDecodingVersion(usesRecordedFilter ? rescanUndo : filterUndo);
-        Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluate(
+        Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluateEdited(
                 script.withVersion(version),
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
-                ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(getOwnHeader(delivery, header)), answer)),
+                getOwnHeader(delivery, header),
+                fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
                 reader.openEmail(emailId, header),
                 folderExists,
                 duplicates);
@@ -303,6 +305,19 @@ final class RepairEvaluator {
                         delivery.getTimeMs());
     }
 
+    private boolean hasLargeHeader(DecodingVersion version, DeliveryOutline delivery) {
+        if (!delivery.isRepeat()) {
+            int knownSizeBytes = reader.getHeaderSizeBytes();
+            if (!FilterEvaluator.isLargeHeader(
+                    version, knownSizeBytes == 0 ? delivery.getSizeBytes() : knownSizeBytes)) {
+                return false;
+            }
+        }
+        ByteBuffer header = reader.readHeader(delivery.getEmailId(), delivery.isRepeat());
+        return FilterEvaluator.isLargeHeader(
+                version, getOwnHeader(delivery, header).remaining());
+    }
+
     private Verdict runProgram(
             Program program,
             DecodingVersion version,
@@ -311,7 +326,8 @@ final class RepairEvaluator {
             DuplicateTracker duplicates) {
         SieveScript script = program.script().withVersion(version);
         FieldSet fields = program.fields();
-        ByteBuffer header = fields == null || delivery.isRepeat()
+        boolean hasLargeHeader = hasLargeHeader(version, delivery);
+        ByteBuffer header = fields == null || delivery.isRepeat() || hasLargeHeader
                 ? reader.readHeader(delivery.getEmailId(), delivery.isRepeat())
                 : reader.readHeaderFields(delivery.getEmailId(), delivery.isRepeat(), fields);
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
@@ -321,7 +337,7 @@ final class RepairEvaluator {
                 omitsEnvelope ? Envelope.getDefaultInstance() : delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 getOwnHeader(delivery, header),
-                script.readsBody() ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
+                script.readsBody() || hasLargeHeader ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
                 folderExists,
                 duplicates);
     }
