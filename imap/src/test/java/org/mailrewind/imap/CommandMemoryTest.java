@@ -38,6 +38,30 @@ class CommandMemoryTest {
     }
 
     @Test
+    void searchReservesMemoryForTheModseqsOfItsMatches() throws IOException {
+        String address = server.createMailbox();
+        List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+        try (TestClient client = server.logIn(address)) {
+            client.appendMessages("INBOX", 1);
+            client.run("SELECT INBOX (CONDSTORE)");
+            for (int round = 0; round < 11; round++) {
+                client.run("COPY 1:* INBOX");
+            }
+            for (long sizeBytes = MemoryBudget.PROCESS.getCapacityBytes(); sizeBytes > 1024; ) {
+                reservations.add(MemoryBudget.PROCESS.openReservation(address));
+                sizeBytes /= reservations.getLast().tryGrow(sizeBytes) ? 1 : 2;
+            }
+            client.run("SEARCH RETURN (COUNT) LARGER 1");
+
+            client.sendLine("t SEARCH RETURN (COUNT) MODSEQ 1");
+
+            assertThat(client.readLine()).startsWith("t NO [UNAVAILABLE]");
+        } finally {
+            reservations.forEach(MemoryBudget.Reservation::close);
+        }
+    }
+
+    @Test
     void unfinishedCommandsOfOneMailboxLeaveMemoryForAnother() throws IOException {
         String address = server.createMailbox();
         List<TestClient> clients = new ArrayList<>();

@@ -29,6 +29,9 @@ import org.mailrewind.model.proto.ShownLevel;
  * no verb.
  */
 public final class FolderSearch {
+    /** A hash table's slots of 16 bytes: four per entry while it doubles. */
+    private static final int MEMORY_PER_MODSEQ = 64;
+
     private final Session session;
     private final SelectedFolder folder;
     private final boolean includeNewMessages;
@@ -176,6 +179,9 @@ public final class FolderSearch {
             unshownUids.add(uid);
         }
         if (tracksModseqs) {
+            if (!modseqsByUid.containsKey(uid)) {
+                session.getResources().holdResults(MEMORY_PER_MODSEQ);
+            }
             modseqsByUid.put(uid, message.getModseq());
         }
         return true;

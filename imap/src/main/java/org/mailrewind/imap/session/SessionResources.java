@@ -35,6 +35,11 @@ public final class SessionResources implements AutoCloseable {
         commandMemory.raiseTo((long) sizeBytes * MEMORY_PER_COMMAND_BYTE);
     }
 
+    /** Covers {@code extraBytes} of a command's results until it ends, or throws {@link OverloadedException}. */
+    public void holdResults(long extraBytes) {
+        commandMemory.addBytes(extraBytes);
+    }
+
     /** Covers what the session keeps between commands, or throws {@link OverloadedException}. */
     void holdState(long sizeBytes) {
         if (stateMemory != null) {
