@@ -18,3 +18,11 @@ machine that stalls can still exceed the limit. A front-end learns of a new undo
 
 **Tests.** `EmailUploaderTest.slowUploadIsRefusedOnlyDuringAnUndo` and `CommandsTest.openUndoIsActiveUntilItHasBeenIdleForAnHour` test new
 classes, so they could not run without the fix. `history/large_delivery_exceeds_write_limit.py` exited with 1 before, and now exits with 0.
+
+## Without a coordinator, the deadline never ended
+
+A model found this by reading the code. Only the coordinator's leader cleared a front-end's flag, so large mail stayed deferred for as long as the coordinator had no
+quorum. A report now expires after 30 s (`UndoActivity`). `UndoActivityTest` tests that new class, so it could not run without the fix. It was not run on a cluster.
+
+A retry uploads the email again, so one that needs over 1.4 s on a shard makes no progress there until the undo ends. That is the cost above: P6 allows only an answer
+or a retryable refusal within 2 s, and the sender keeps the email.

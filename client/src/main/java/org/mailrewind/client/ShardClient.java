@@ -60,7 +60,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("shard-client").daemon().factory());
     private volatile List<ShardRoute> routes = List.of();
-    private volatile boolean undoActive;
+    private final UndoActivity undoActivity = new UndoActivity(System::nanoTime);
     private volatile FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
     private long mapEpoch = -1;
 
@@ -101,11 +101,11 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     @Override
     public boolean isUndoActive() {
-        return undoActive;
+        return undoActivity.isActive();
     }
 
     public void setUndoActive(boolean active) {
-        undoActive = active;
+        undoActivity.recordReport(active);
     }
 
     @Override
