@@ -43,7 +43,7 @@ class CommandMemoryTest {
         List<MemoryBudget.Reservation> reservations = new ArrayList<>();
         try (TestClient client = server.logIn(address)) {
             client.appendMessages("INBOX", 1);
-            client.run("SELECT INBOX (CONDSTORE)");
+            client.run("SELECT INBOX");
             for (int round = 0; round < 11; round++) {
                 client.run("COPY 1:* INBOX");
             }
@@ -52,10 +52,15 @@ class CommandMemoryTest {
                 sizeBytes /= reservations.getLast().tryGrow(sizeBytes) ? 1 : 2;
             }
             client.run("SEARCH RETURN (COUNT) LARGER 1");
+            client.run("SEARCH RETURN (COUNT) 1:10 MODSEQ 1");
 
             client.sendLine("t SEARCH RETURN (COUNT) MODSEQ 1");
 
-            assertThat(client.readLine()).startsWith("t NO [UNAVAILABLE]");
+            String reply;
+            do {
+                reply = client.readLine();
+            } while (reply.startsWith("*"));
+            assertThat(reply).startsWith("t NO [UNAVAILABLE]");
         } finally {
             reservations.forEach(MemoryBudget.Reservation::close);
         }
