@@ -12,8 +12,19 @@
 - **Tests:** `LoginVerifierTest.guessesFromManyClientsAreThrottledWithoutLockingOutAKnownClient` and `clientsThatKeepGuessingDoNotLockOutANewClient`, which
   failed without the fix. `wrong_passwords_from_many_addresses.py` exits with 0.
 
+## One password on many logins
+
+- **Symptom:** one client had the same password checked for 300 logins.
+- **Fix:** a bucket per password, shared by all clients that have not logged in to the account. Only a failure takes a token, so accounts with one initial password
+  can log in together. The bucket is checked again after the hash, which withholds the results of parallel guesses, right or wrong.
+- **Cost:** while a password is being guessed, a user who has it gets `NO [UNAVAILABLE]` from a new address.
+- **Test:** `LoginVerifierTest.onePasswordOnManyLoginsThrottlesOnlyNewClientsWithThatPassword`, which failed without the fix. `one_guess_on_many_logins.py` exits with 0.
+
 ## What remains
 
-- **One guess each on many logins** is only hashed last (`one_guess_on_many_logins.py`). A webmail server or a NAT gateway sends the same pattern, with its real
-  users in between. A bucket per client would let anyone who can reach that webmail's form lock them out.
-- **Each front-end counts by itself,** which multiplies the rate by their number. Sharing the count would let unauthenticated clients write to a shard's log.
+- **Another password for each login** is only hashed last (`distinct_guesses_on_many_logins.py`). Such a guess shares only its client address with the earlier ones,
+  and so does a real user's first login through the same webmail server, NAT gateway or load balancer. A rule that refuses the one refuses the other. So every
+  throttle of this pattern lets anyone behind that address lock out its other users, and all of them after a front-end's restart.
+- **Each front-end counts by itself,** which multiplies the rate by their number (`frontends_throttle_separately.py`). No fix was built. Front-ends have no internal
+  listener, so a shared count needs a new request to a storage node before and after each hash. Dividing the limits by the number of front-ends would
+  throttle a user's first typing error in a large cluster.

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the rate of wrong passwords for a login. Not thread-safe.
+ * Limits the rate of wrong passwords for a login, and of logins for a wrong password. Not thread-safe.
  *
  * <p>Each pair of client and login has a token bucket. Clients that have never had the login's password also share one of
  * two buckets for that login: one for their first few failures, and one for the rest. So guesses from many addresses do not
  * affect a client that has logged in before, and affect the user's new address only while the guesses come from new ones too.
+ *
+ * <p>Those clients also share a bucket per password, whatever the login. Only failures take its tokens, because many
+ * accounts can have the same password and log in at once.
  */
 final class GuessThrottle {
     static final int FREE_FAILURE_COUNT = 10;
@@ -25,6 +28,8 @@ final class GuessThrottle {
     record Attempter(IpNetwork client, String login) {}
 
     private record SharedKey(String login, boolean isForNewClients) {}
+
+    private record PasswordKey(String digest) {}
 
     record Bucket(Object key, int freeFailureCount) {}
 
@@ -50,12 +55,31 @@ final class GuessThrottle {
 
     List<Bucket> listBuckets(Attempter attempter) {
         Bucket own = new Bucket(attempter, FREE_FAILURE_COUNT);
-        if (knownClients.getIfPresent(attempter) != null) {
+        if (isKnown(attempter)) {
             return List.of(own);
         }
         Integer failureCount = failureCounts.getIfPresent(attempter);
         boolean isNew = failureCount == null || failureCount < NEW_CLIENT_FAILURE_COUNT;
         return List.of(own, new Bucket(new SharedKey(attempter.login(), isNew), SHARED_FREE_FAILURE_COUNT));
+    }
+
+    /** Returns whether {@code attempter} may not learn at present whether the password is right. */
+    boolean isPasswordThrottled(Attempter attempter, String passwordDigest) {
+        return computeDelayNanos(listPasswordBuckets(attempter, passwordDigest)) > 0;
+    }
+
+    void chargePassword(Attempter attempter, String passwordDigest) {
+        listPasswordBuckets(attempter, passwordDigest).forEach(bucket -> addNanos(bucket, FAILURE_INTERVAL.toNanos()));
+    }
+
+    private List<Bucket> listPasswordBuckets(Attempter attempter, String passwordDigest) {
+        return isKnown(attempter)
+                ? List.of()
+                : List.of(new Bucket(new PasswordKey(passwordDigest), SHARED_FREE_FAILURE_COUNT));
+    }
+
+    private boolean isKnown(Attempter attempter) {
+        return knownClients.getIfPresent(attempter) != null;
     }
 
     /** Returns how long an attempt must wait for a token of each bucket. */

@@ -40,7 +40,7 @@ public final class LoginVerifier implements AutoCloseable {
     public enum Result {
         ACCEPTED,
         REJECTED,
-        /** The password was not checked. The client may retry later. */
+        /** The reply says nothing about the password. The client may retry later. */
         THROTTLED
     }
 
@@ -149,7 +149,8 @@ public final class LoginVerifier implements AutoCloseable {
             Attempter attempter, String password, @Nullable String storedHash) {
         List<Bucket> buckets = throttle.listBuckets(attempter);
         long delayNanos = throttle.computeDelayNanos(buckets);
-        if (delayNanos > MAX_DELAY.toNanos()) {
+        String passwordDigest = computeCacheKey("password", password);
+        if (delayNanos > MAX_DELAY.toNanos() || throttle.isPasswordThrottled(attempter, passwordDigest)) {
             return CompletableFuture.completedFuture(Result.THROTTLED);
         }
         // If missing mailboxes shared a cache entry, they would answer faster than existing ones.
@@ -169,20 +170,26 @@ public final class LoginVerifier implements AutoCloseable {
         if (charged) {
             throttle.chargeAttempt(attempter, buckets);
         }
-        CompletableFuture<Result> result = verified.thenApply(accepted -> {
-            if (accepted) {
-                recordSuccess(attempter, charged ? buckets : List.of());
-            }
-            return accepted ? Result.ACCEPTED : Result.REJECTED;
-        });
+        CompletableFuture<Result> result = verified.thenApply(
+                accepted -> finishAttempt(attempter, passwordDigest, charged ? buckets : List.of(), accepted));
         return delayNanos <= 0
                 ? result
                 : result.thenApplyAsync(
                         outcome -> outcome, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
     }
 
-    private synchronized void recordSuccess(Attempter attempter, List<Bucket> chargedBuckets) {
+    /** Parallel guesses all pass the first check of their password's bucket, so this withholds the results beyond it. */
+    private synchronized Result finishAttempt(
+            Attempter attempter, String passwordDigest, List<Bucket> chargedBuckets, boolean accepted) {
+        if (throttle.isPasswordThrottled(attempter, passwordDigest)) {
+            return Result.THROTTLED;
+        }
+        if (!accepted) {
+            throttle.chargePassword(attempter, passwordDigest);
+            return Result.REJECTED;
+        }
         throttle.recordSuccess(attempter, chargedBuckets);
+        return Result.ACCEPTED;
     }
 
     private String computeCacheKey(String scope, String password) {

@@ -102,6 +102,36 @@ class LoginVerifierTest {
                 .isEqualTo(Result.ACCEPTED);
     }
 
+    @Test
+    void onePasswordOnManyLoginsThrottlesOnlyNewClientsWithThatPassword() {
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
+        String otherHash = PasswordHashes.hashPassword("other");
+
+        List<CompletableFuture<Result>> guesses = IntStream.range(0, 200)
+                .mapToObj(index -> verifier.verifyLogin("user" + index, "right", otherHash, CLIENT))
+                .toList();
+
+        assertThat(guesses)
+                .filteredOn(result -> result.join() != Result.THROTTLED)
+                .hasSize(GuessThrottle.SHARED_FREE_FAILURE_COUNT);
+        assertThat(verifier.verifyLogin("bob", "right", HASH, OTHER_CLIENT).join())
+                .isEqualTo(Result.THROTTLED);
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
+        assertThat(verifier.verifyLogin("user0", "other", otherHash, CLIENT).join())
+                .isEqualTo(Result.ACCEPTED);
+        clockNanos.addAndGet(GuessThrottle.FAILURE_INTERVAL.toNanos());
+        assertThat(verifier.verifyLogin("bob", "right", HASH, OTHER_CLIENT).join())
+                .isEqualTo(Result.ACCEPTED);
+    }
+
+    @Test
+    void accountsWithTheSamePasswordLogInAtOnce() {
+        List<CompletableFuture<Result>> results = IntStream.range(0, 500)
+                .mapToObj(index -> verifier.verifyLogin("user" + index, "right", HASH, CLIENT))
+                .toList();
+        assertThat(results).allSatisfy(result -> assertThat(result.join()).isEqualTo(Result.ACCEPTED));
+    }
+
     /** Sends one new guess from each of {@code clientCount} addresses. */
     private long countCheckedGuesses(int clientCount) {
         return IntStream.range(0, clientCount)
