@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An imported unsalted MD5 hash stays the account's password hash until its first login (S9).
 
-Trigger: the account is imported and never logs in. With --control, it logs in once.
+Trigger: the account is imported, from a passwd file or by POST /mailboxes (--api), and never logs in. With --control, it logs in once.
 Expected: the storage node has an Argon2id hash within 15 s. No interface shows hashes, so the script searches its files.
 Got: it has only the MD5 hash.
 """
@@ -30,7 +30,13 @@ def is_stored(cluster: Cluster, text: str) -> bool:
 def check_hash(arguments: argparse.Namespace) -> str | None:
     with Cluster(arguments.base_port, storage_node_count=1, shard_count=1) as cluster:
         digest = hashlib.md5(PASSWORD.encode()).hexdigest()
-        cluster.run_json("mailbox", "create", "--passwd-file", cluster.write_file("passwd", f"{ADDRESS}:{{PLAIN-MD5}}{digest}\n"))
+        field = "{PLAIN-MD5}" + digest
+        if arguments.api:
+            status, body = cluster.send_request("POST", "/mailboxes", {"mailboxes": [{"address": ADDRESS, "password": field}]})
+            if status != 200:
+                raise SetupError(f"POST /mailboxes returned {status}: {body}")
+        else:
+            cluster.run_json("mailbox", "create", "--passwd-file", cluster.write_file("passwd", f"{ADDRESS}:{field}\n"))
         if arguments.control:
             cluster.open_session(ADDRESS).close()
         deadline = time.monotonic() + REHASH_TIMEOUT_SECONDS
@@ -43,4 +49,4 @@ def check_hash(arguments: argparse.Namespace) -> str | None:
         return "storage1 has the unsalted MD5 hash and no Argon2id hash"
 
 
-run_script(check_hash, 27400)
+run_script(check_hash, 27400, lambda parser: parser.add_argument("--api", action="store_true"))

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -46,7 +45,13 @@ public final class PasswordHashes {
     private static final Pattern SHA_CRYPT = Pattern.compile(
             "\\$(?:5(?=.*\\$.{43}$)|6(?=.*\\$.{86}$))\\$(?:rounds=(\\d{1,9})\\$)?[./A-Za-z0-9]{1,16}\\$[./A-Za-z0-9]+");
     private static final Pattern PBKDF2 = Pattern.compile("\\$1\\$([^$]{1,128})\\$(\\d{1,9})\\$(\\p{XDigit}{40})");
-    private static final Pattern MD5_CRYPT = Pattern.compile("\\$1\\$[./A-Za-z0-9]{1,8}\\$[./A-Za-z0-9]{22}");
+    private static final Pattern MD5_CRYPT = Pattern.compile("\\$1\\$([./A-Za-z0-9]{1,8})\\$[./A-Za-z0-9]{22}");
+
+    /** Mailrewind's own scheme: a {@link WeakHash}'s algorithm and hexadecimal salt, and an Argon2id hash of its digest. */
+    private static final String WRAPPED_SCHEME = "WRAPPED";
+
+    private static final Pattern WRAPPED =
+            Pattern.compile("(MD5|MD5-CRYPT|SHA-(?:1|256|512))\\$((?:\\p{XDigit}{2}){0,192})(\\$.*)");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Concurrent Argon2 computations share a quarter of the heap, however many threads run them. */
@@ -107,10 +112,33 @@ public final class PasswordHashes {
         }
     }
 
+    /** A hash that is fast to compute. {@code algorithm} is MD5-CRYPT, or the name of a {@link MessageDigest}. */
+    private record WeakHash(String algorithm, String hexSalt, String hexDigest) implements Predicate<byte[]> {
+        @Override
+        public boolean test(byte[] password) {
+            return MessageDigest.isEqual(
+                    HexFormat.of().parseHex(hexDigest), computeDigest(algorithm, hexSalt, password));
+        }
+
+        static byte[] computeDigest(String algorithm, String hexSalt, byte[] password) {
+            byte[] salt = HexFormat.of().parseHex(hexSalt);
+            if (algorithm.equals("MD5-CRYPT")) {
+                return Crypt.crypt(password, "$1$" + new String(salt, UTF_8)).getBytes(UTF_8);
+            }
+            MessageDigest digest = DigestUtils.getDigest(algorithm);
+            digest.update(password);
+            return digest.digest(salt);
+        }
+    }
+
     private PasswordHashes() {}
 
     /** Returns an ARGON2ID hash of {@code password} with a random salt. */
     public static String hashPassword(String password) {
+        return "{ARGON2ID}" + hashBytes(password.getBytes(UTF_8));
+    }
+
+    private static String hashBytes(byte[] secret) {
         byte[] salt = new byte[SALT_BYTES];
         RANDOM.nextBytes(salt);
         Argon2Parameters parameters = new Argon2Parameters.Builder(Argon2Parameters.ARGON2_id)
@@ -119,9 +147,9 @@ public final class PasswordHashes {
                 .withSalt(salt)
                 .build();
         Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
-        return "{ARGON2ID}$argon2id$v=19$m=" + NEW_MEMORY_KIB + ",t=" + NEW_ITERATIONS + ",p=1$"
+        return "$argon2id$v=19$m=" + NEW_MEMORY_KIB + ",t=" + NEW_ITERATIONS + ",p=1$"
                 + base64.encodeToString(salt) + "$"
-                + base64.encodeToString(computeArgon2(parameters, password.getBytes(UTF_8), DIGEST_BYTES));
+                + base64.encodeToString(computeArgon2(parameters, secret, DIGEST_BYTES));
     }
 
     /** Whether {@code field} is {@code {PLAIN}password} or one of Dovecot's synonyms for it. */
@@ -132,7 +160,7 @@ public final class PasswordHashes {
         };
     }
 
-    /** Returns whether the valid {@code storedHash} is a plain digest or MD5-crypt, which are fast to crack. */
+    /** Returns whether the valid {@code storedHash} is a plain digest or MD5-crypt, which are fast to crack, or wraps one. */
     public static boolean isWeak(String storedHash) {
         Field field = Field.parse(storedHash);
         return switch (field.scheme()) {
@@ -140,6 +168,24 @@ public final class PasswordHashes {
             case "CRYPT" -> field.decodeText().startsWith("$1");
             default -> true;
         };
+    }
+
+    /** Returns whether {@link #wrapIfWeak} changes the valid password field {@code field}. */
+    public static boolean isWrappable(String field) {
+        return !isPlaintext(field) && parseHash(field) instanceof WeakHash;
+    }
+
+    /** Returns whether {@code field} has the scheme of {@link #wrapIfWeak}, which needs feature level 3. */
+    public static boolean isWrapped(String field) {
+        return Field.parse(field).scheme().equals(WRAPPED_SCHEME);
+    }
+
+    /** Returns a hash of the same password as the valid {@code storedHash}, with a weak digest hashed again by Argon2id. */
+    public static String wrapIfWeak(String storedHash) {
+        return parseHash(storedHash) instanceof WeakHash weak
+                ? "{" + WRAPPED_SCHEME + "}" + weak.algorithm() + "$" + weak.hexSalt()
+                        + hashBytes(HexFormat.of().parseHex(weak.hexDigest()))
+                : storedHash;
     }
 
     /** Returns the value to store for a password field: a new hash for plaintext, otherwise the validated field. */
@@ -175,8 +221,9 @@ public final class PasswordHashes {
             case "ARGON2ID", "ARGON2I", "ARGON2" -> parseArgon2(field.match(ARGON2));
             case "BLF-CRYPT" -> parseBcrypt(field.match(BCRYPT));
             case "SHA512-CRYPT", "SHA256-CRYPT" -> parseShaCrypt(field.match(SHA_CRYPT));
-            case "MD5-CRYPT" -> createCryptVerifier(field.match(MD5_CRYPT));
+            case "MD5-CRYPT" -> parseMd5Crypt(field);
             case "CRYPT" -> parseCrypt(field);
+            case WRAPPED_SCHEME -> parseWrapped(field);
             case "PBKDF2" -> parsePbkdf2(field.match(PBKDF2));
             case "SMD5" -> parseDigest("MD5", field, true);
             case "SSHA" -> parseDigest("SHA-1", field, true);
@@ -186,10 +233,7 @@ public final class PasswordHashes {
             case "SHA", "SHA1" -> parseDigest("SHA-1", field, false);
             case "SHA256" -> parseDigest("SHA-256", field, false);
             case "SHA512" -> parseDigest("SHA-512", field, false);
-            case "MD5" ->
-                field.value().startsWith("$")
-                        ? createCryptVerifier(field.match(MD5_CRYPT))
-                        : parseDigest("MD5", field, false);
+            case "MD5" -> field.value().startsWith("$") ? parseMd5Crypt(field) : parseDigest("MD5", field, false);
             default ->
                 throw new IllegalArgumentException("the password scheme " + field.scheme()
                         + " is not supported; use one such as ARGON2ID, BLF-CRYPT, SHA512-CRYPT or PLAIN");
@@ -199,9 +243,28 @@ public final class PasswordHashes {
     private static Predicate<byte[]> parseCrypt(Field field) {
         String hash = field.decodeText();
         if (hash.startsWith("$1")) {
-            return createCryptVerifier(field.match(MD5_CRYPT));
+            return parseMd5Crypt(field);
         }
         return hash.startsWith("$2") ? parseBcrypt(field.match(BCRYPT)) : parseShaCrypt(field.match(SHA_CRYPT));
+    }
+
+    private static WeakHash parseMd5Crypt(Field field) {
+        Matcher hash = field.match(MD5_CRYPT);
+        HexFormat hex = HexFormat.of();
+        return new WeakHash(
+                "MD5-CRYPT",
+                hex.formatHex(hash.group(1).getBytes(UTF_8)),
+                hex.formatHex(hash.group().getBytes(UTF_8)));
+    }
+
+    private static Predicate<byte[]> parseWrapped(Field field) {
+        Matcher hash = field.match(WRAPPED);
+        if (hash.group(1).equals("MD5-CRYPT")
+                && !new String(HexFormat.of().parseHex(hash.group(2)), UTF_8).matches("[./A-Za-z0-9]{1,8}")) {
+            throw field.createSyntaxError();
+        }
+        Predicate<byte[]> outerHash = parseArgon2(new Field(WRAPPED_SCHEME, null, hash.group(3)).match(ARGON2));
+        return password -> outerHash.test(WeakHash.computeDigest(hash.group(1), hash.group(2), password));
     }
 
     private static Predicate<byte[]> parseArgon2(Matcher hash) {
@@ -255,12 +318,9 @@ public final class PasswordHashes {
                 : decoded.length != digestBytes) {
             throw field.createSyntaxError();
         }
-        return password -> {
-            MessageDigest digest = DigestUtils.getDigest(algorithm);
-            digest.update(password);
-            digest.update(decoded, digestBytes, decoded.length - digestBytes);
-            return MessageDigest.isEqual(Arrays.copyOf(decoded, digestBytes), digest.digest());
-        };
+        HexFormat hex = HexFormat.of();
+        return new WeakHash(
+                algorithm, hex.formatHex(decoded, digestBytes, decoded.length), hex.formatHex(decoded, 0, digestBytes));
     }
 
     private static byte[] computeArgon2(Argon2Parameters parameters, byte[] password, int digestBytes) {

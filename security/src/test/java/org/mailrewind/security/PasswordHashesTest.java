@@ -43,6 +43,16 @@ class PasswordHashesTest {
         assertThat(PasswordHashes.verifyPassword("pässword 2", hash)).isFalse();
         assertThat(PasswordHashes.verifyPassword("", hash)).isFalse();
         assertThat(PasswordHashes.isWeak(hash)).isEqualTo(hash.matches("(\\$1|\\{(S?SHA\\d*[.}]|[A-Z-]*MD5)).*"));
+
+        String wrapped = PasswordHashes.wrapIfWeak(hash);
+        assertThat(PasswordHashes.isWrapped(wrapped))
+                .isEqualTo(PasswordHashes.isWeak(hash))
+                .isEqualTo(PasswordHashes.isWrappable(hash));
+        assertThat(PasswordHashes.wrapIfWeak(wrapped)).isEqualTo(wrapped);
+        if (PasswordHashes.isWeak(hash)) {
+            assertThat(PasswordHashes.verifyPassword("pässword 1", wrapped)).isTrue();
+            assertThat(PasswordHashes.verifyPassword("pässword 2", wrapped)).isFalse();
+        }
     }
 
     @Test

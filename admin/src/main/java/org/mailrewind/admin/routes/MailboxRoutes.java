@@ -253,9 +253,17 @@ public record MailboxRoutes(Backend backend) {
         }
         return Account.newBuilder()
                 .setAddress(address)
-                .setPasswordHash(password)
+                .setPasswordHash(checkSchemeAvailable(password))
                 .setQuotaBytes(fields.findCount("quota_bytes").orElse(0L))
                 .build();
+    }
+
+    /** A front-end of release 0.2.0 cannot verify a wrapped hash. */
+    private String checkSchemeAvailable(String password) {
+        if (PasswordHashes.isWrapped(password)) {
+            backend.checkUpgradeFinished("the password scheme WRAPPED");
+        }
+        return password;
     }
 
     private JsonNode describeMailbox(String address) {
@@ -274,7 +282,11 @@ public record MailboxRoutes(Backend backend) {
         Fields fields = request.readFields("password", "quota_bytes");
         String address = getAddress(backend, request);
         UpdateAccount.Builder update = UpdateAccount.newBuilder().setAddress(address);
-        fields.findText("password").map(PasswordHashes::toStoredHash).ifPresent(update::setPasswordHash);
+        fields.findText("password")
+                .map(this::checkSchemeAvailable)
+                .map(PasswordHashes::toStoredHash)
+                .map(hash -> backend.hasReachedLevel3() ? PasswordHashes.wrapIfWeak(hash) : hash)
+                .ifPresent(update::setPasswordHash);
         fields.findCount("quota_bytes").ifPresent(update::setQuotaBytes);
         backend.checkPrecondition(request, () -> checkMailbox(backend, address));
         Command.Builder audit = Backend.createAuditCommand(

@@ -100,7 +100,7 @@ public final class AdminClient {
      */
     public void waitForUpgrade(String feature) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        while (get(Resource.of("cluster")).path("feature_level").asInt() < FeatureLevel.LATEST.getNumber()) {
+        while (!isUpgradeFinished()) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new ApiException(Json.createObject()
                         .put("error", FeatureLevel.describeUpgradeRefusal(feature))
@@ -108,6 +108,11 @@ public final class AdminClient {
             }
             Thread.sleep(PROBE_INTERVAL);
         }
+    }
+
+    /** Returns whether the cluster has this release's feature level. */
+    public boolean isUpgradeFinished() throws IOException, InterruptedException {
+        return get(Resource.of("cluster")).path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
     }
 
     /** Receives the pages of a listing, in order. */

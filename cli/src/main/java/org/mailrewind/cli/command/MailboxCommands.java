@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
@@ -69,6 +72,8 @@ final class MailboxCommands extends BaseCommand {
         if (entries.size() > CREATE_BATCH_MAILBOXES) {
             checkAddressesAvailable(client, firstSpellings.keySet());
         }
+        UnaryOperator<String> hasher =
+                createPasswordHasher(client, entries.stream().map(PasswdFile.Entry::passwordField));
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
@@ -80,7 +85,7 @@ final class MailboxCommands extends BaseCommand {
                                 .map(entry -> {
                                     ObjectNode mailbox = Json.createObject()
                                             .put("address", entry.address())
-                                            .put("password", PasswordHashes.toStoredHash(entry.passwordField()));
+                                            .put("password", hasher.apply(entry.passwordField()));
                                     if (hashedCount.incrementAndGet() % 100 == 0) {
                                         progress.updateCount("creating", hashedCount.get(), entries.size());
                                     }
@@ -101,6 +106,18 @@ final class MailboxCommands extends BaseCommand {
                 Json.createObject().put("created", createdCount).put("existing", existingCount),
                 "Created " + formatCount(createdCount, "mailbox")
                         + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
+    }
+
+    /** Returns a thread-safe function from one of {@code fields} to the hash to store. It wraps each weak hash once. */
+    private static UnaryOperator<String> createPasswordHasher(AdminClient client, Stream<String> fields)
+            throws IOException, InterruptedException {
+        if (fields.noneMatch(PasswordHashes::isWrappable) || !client.isUpgradeFinished()) {
+            return PasswordHashes::toStoredHash;
+        }
+        Map<String, String> wrappedHashes = new ConcurrentHashMap<>();
+        return field -> PasswordHashes.isWrappable(field)
+                ? wrappedHashes.computeIfAbsent(field, PasswordHashes::wrapIfWeak)
+                : PasswordHashes.toStoredHash(field);
     }
 
     /** The cluster checks only one batch at a time, so it would refuse a later batch after creating the earlier ones. */

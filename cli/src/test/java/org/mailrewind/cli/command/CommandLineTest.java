@@ -171,6 +171,24 @@ class CommandLineTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void weakHashesAreWrappedFromFeatureLevel3(int featureLevel) throws IOException {
+        addReply(200, "{'feature_level': " + featureLevel + "}");
+        addReply(200, "{'created': 1}");
+        Path file = Files.writeString(
+                directory.resolve("passwd"), "ann@example.com:{PLAIN-MD5}2ab96390c7dbe3439de74d0c9b0b1767\n");
+
+        assertThat(execute("mailbox", "create", "--passwd-file", file.toString()))
+                .isZero();
+
+        String hash = Json.parseObject(requests.getLast().body().getBytes(UTF_8))
+                .at("/mailboxes/0/password")
+                .asText();
+        assertThat(hash).startsWith(featureLevel == 3 ? "{WRAPPED}MD5$$argon2id$" : "{PLAIN-MD5}");
+        assertThat(PasswordHashes.verifyPassword("hunter2", hash)).isTrue();
+    }
+
     @Test
     void oneInvalidLineCreatesNoMailbox() throws IOException {
         Path file = Files.writeString(directory.resolve("passwd"), "ann@example.com:{PLAIN}a\nbob:{PLAIN}b\n");
