@@ -5,28 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.MailboxId;
 
 class ReceivePacerTest {
+    private final ReceivePacer pacer = new ReceivePacer();
+    private final List<MailboxId> startedMailboxes = new ArrayList<>();
+    private final List<CompletableFuture<Void>> turns = new ArrayList<>();
+
     @Test
-    void eachEventLoopRunsAFewTurnsAtATime() {
-        ReceivePacer pacer = new ReceivePacer();
-        List<CompletableFuture<?>> turns = new ArrayList<>();
-        Supplier<CompletableFuture<?>> turn = () -> {
-            turns.add(new CompletableFuture<>());
-            return turns.getLast();
-        };
-        for (int mailbox = 1; mailbox <= 100; mailbox++) {
-            pacer.requestTurn("busy loop", new MailboxId(mailbox), turn);
+    void deliveryOvertakesAFloodToAnotherMailbox() {
+        for (int index = 0; index < 1000; index++) {
+            requestTurn(new MailboxId(1));
         }
-        assertThat(turns).hasSize(4);
+        requestTurn(new MailboxId(2));
+        assertThat(turns).hasSize(RequestWindow.WINDOW_BYTES / RequestWindow.MIN_COST_BYTES);
 
-        turns.getFirst().complete(null);
-        assertThat(turns).hasSize(5);
+        turns.get(0).complete(null);
+        turns.get(1).complete(null);
+        turns.get(2).complete(null);
+        turns.get(3).complete(null);
 
-        pacer.requestTurn("idle loop", new MailboxId(1), turn);
-        assertThat(turns).hasSize(6);
+        assertThat(startedMailboxes).contains(new MailboxId(2));
+    }
+
+    private void requestTurn(MailboxId mailbox) {
+        assertThat(pacer.tryRequestDeliveryTurn(this, mailbox, 8000, () -> {
+                    startedMailboxes.add(mailbox);
+                    turns.add(new CompletableFuture<>());
+                    return turns.getLast();
+                }))
+                .isTrue();
     }
 }

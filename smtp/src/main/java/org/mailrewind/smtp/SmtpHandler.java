@@ -183,6 +183,24 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
     }
 
     /**
+     * Returns a future that completes when a received email may be delivered, or null if that would take too long. The
+     * senders of a flood of small emails wait here, which keeps a pass of the event loop short.
+     */
+    @Nullable
+    CompletableFuture<?> requestDeliveryTurn(int sizeBytes) {
+        if (sizeBytes >= UNPACED_BYTES || pacedMailbox == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        boolean isAdmitted = server.receivePacer()
+                .tryRequestDeliveryTurn(channel.eventLoop(), pacedMailbox, sizeBytes, () -> {
+                    started.complete(null);
+                    return scheduleTurnEnd();
+                });
+        return isAdmitted ? started : null;
+    }
+
+    /**
      * Gives the input to {@code reader} until it finishes, and then runs {@code onEnd}. After each piece of input it waits
      * for the future from {@code flush}.
      */
@@ -271,6 +289,10 @@ final class SmtpHandler extends ChannelInboundHandlerAdapter {
         awaitingTurn = false;
         allowedBytes = ReceivePacer.TURN_BYTES;
         channel.config().setAutoRead(true);
+        return scheduleTurnEnd();
+    }
+
+    private CompletableFuture<?> scheduleTurnEnd() {
         CompletableFuture<Void> ended = new CompletableFuture<>();
         channel.eventLoop().schedule(() -> ended.complete(null), 1, TimeUnit.MILLISECONDS);
         return ended;

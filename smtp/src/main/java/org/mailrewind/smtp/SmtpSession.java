@@ -257,16 +257,30 @@ final class SmtpSession {
     private void answerContent(MailTransaction current, String name) {
         Reply refusal = current.getRefusal();
         if (refusal != null) {
-            if (refusal.equals(Reply.NO_SPOOL_SPACE)) {
-                current.getRecipients().forEach(_ -> server.metrics().recordDelivery(DeliveryOutcome.NOT_STORED, 0));
-            }
-            int replyCount = isLmtp() ? current.getRecipients().size() : 1;
-            resetTransaction();
-            for (int index = 0; index < replyCount; index++) {
-                handler.send(refusal);
-            }
+            refuseContent(current, refusal);
             return;
         }
+        CompletableFuture<?> turn =
+                handler.requestDeliveryTurn(current.getEmail().content().remaining());
+        if (turn == null) {
+            refuseContent(current, Reply.UNAVAILABLE);
+        } else {
+            handler.runAfter(turn, () -> deliverContent(current, name));
+        }
+    }
+
+    private void refuseContent(MailTransaction current, Reply refusal) {
+        if (refusal.equals(Reply.NO_SPOOL_SPACE) || refusal.equals(Reply.UNAVAILABLE)) {
+            current.getRecipients().forEach(_ -> server.metrics().recordDelivery(DeliveryOutcome.NOT_STORED, 0));
+        }
+        int replyCount = isLmtp() ? current.getRecipients().size() : 1;
+        resetTransaction();
+        for (int index = 0; index < replyCount; index++) {
+            handler.send(refusal);
+        }
+    }
+
+    private void deliverContent(MailTransaction current, String name) {
         CompletableFuture<Delivery.Result> delivery =
                 new Delivery(server, connection, name, current, handler::isInputExhausted).run();
         // From here the delivery owns the spool, which must outlive the connection if that closes first.
