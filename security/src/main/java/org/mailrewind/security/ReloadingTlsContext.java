@@ -11,12 +11,15 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -118,7 +121,7 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
         }
     }
 
-    /** The end of the validity period of the certificate that the next handshake presents. */
+    /** The earliest expiry in the chain that the next handshake presents, including its authority in mutual TLS. */
     public Instant getExpiry() {
         get();
         return loaded.expiry();
@@ -134,7 +137,20 @@ public final class ReloadingTlsContext implements Supplier<SslContext> {
 
     private Loaded loadContext() throws IOException {
         Identity identity = Identity.read(files.get(0), files.get(1));
-        X509Certificate certificate = identity.chain().getFirst();
-        return new Loaded(factory.createBuilder(identity).build(), Identity.getExpiry(certificate));
+        List<X509Certificate> authorities = files.size() > 2 ? Identity.readCertificates(files.get(2)) : List.of();
+        return new Loaded(factory.createBuilder(identity).build(), computeExpiry(identity.chain(), authorities));
+    }
+
+    /** {@code authorities} can also hold retired authorities, and the issuer's certificate from before a renewal. */
+    private static Instant computeExpiry(List<X509Certificate> chain, List<X509Certificate> authorities) {
+        Optional<Instant> issuerExpiry = authorities.stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+                .map(Identity::getExpiry)
+                .max(Comparator.naturalOrder());
+        return Stream.concat(chain.stream().map(Identity::getExpiry), issuerExpiry.stream())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 }
