@@ -8,4 +8,7 @@
 | admin-11 | A prepared revert stayed when another rewind point was typed in Repair | That field bypassed `setRewindPoint` | It calls it, and clears the boxes | `ConsoleIT.pointThatIsTypedInRepairDropsThePreparedRevert` |
 | admin-8 | An import into a missing folder or mailbox got 404, and its repeat with the same key applied | The check before the audit entry refused it, so no shard stored the refusal | The write goes to the shard even then, which refuses it and stores that | `AdminRetryIT.refusedImportStaysRefused` |
 
-An email that is uploaded in chunks to a missing mailbox is refused at its first chunk, and that refusal is still not stored.
+The first fix of admin-8 missed emails above 192 KiB: a missing mailbox refuses their first chunk, which has no request id. The append
+now follows anyway, with an incomplete upload. The shard stores its refusal, even if the mailbox has just been created, or answers with an
+earlier attempt's outcome. `AdminRetryIT.repeatedChunkedImportKeepsItsOutcome` failed without that, and
+`operator/refused_chunked_import_applies_on_repeat.py` now exits with 0.

@@ -64,6 +64,20 @@ class AdminRetryIT {
     }
 
     @Test
+    void repeatedChunkedImportKeepsItsOutcome() throws Exception {
+        String path = "mailboxes/chunked@example.com/messages?folder=INBOX&source_id=1";
+        String email = "Subject: a\r\n\r\n" + "text\r\n".repeat(100_000);
+        String create = "{\"mailboxes\": [{\"address\": \"chunked@example.com\", \"password\": \"{PLAIN}secret\"}]}";
+        sendExpecting(404, "storage1", "refused", "POST", path, email);
+        send("storage1", "create", "POST", "mailboxes", create);
+        sendExpecting(404, "storage2", "refused", "POST", path, email);
+
+        send("storage1", "accepted", "POST", path, email);
+        CLUSTER.run("mailbox", "delete", "chunked@example.com");
+        send("storage2", "accepted", "POST", path, email);
+    }
+
+    @Test
     void repeatedFolderImportKeepsTheLaterUnsubscription() throws Exception {
         String user = CLUSTER.createMailbox();
         String folder = "{\"name\": \"Imported\", \"subscribed\": true}";

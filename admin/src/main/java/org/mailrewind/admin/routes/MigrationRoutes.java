@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -30,6 +31,7 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.CreateFolderRequest;
+import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FolderStatus;
@@ -152,13 +154,32 @@ public final class MigrationRoutes {
                                 address,
                                 MailboxRequest.newBuilder()
                                         .setRequestId(Backend.createRequestId(request, 3))
-                                        .setAppend(append.setContent(backend.uploadEmail(address, request.body())))))
+                                        .setAppend(append.setContent(uploadEmail(address, request.body())))))
                 .getPlaced()
                 .getUidsList();
         return Json.createObject()
                 .put(
                         "uid",
                         uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
+    }
+
+    /**
+     * Returns an incomplete upload if the mailbox is missing. The append must still reach the shard, which stores its
+     * refusal under the request's id, or answers with the outcome of an earlier attempt.
+     */
+    private EmailContent uploadEmail(String address, ByteString email) {
+        try {
+            return backend.uploadEmail(address, email);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RefusedException refusal
+                    && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {
+                return EmailContent.newBuilder()
+                        .setUploadId(ThreadLocalRandom.current().nextLong())
+                        .setSizeBytes(email.size())
+                        .build();
+            }
+            throw e;
+        }
     }
 
     private static int parseZoneMinutes(String text) {
