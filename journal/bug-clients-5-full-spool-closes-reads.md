@@ -9,8 +9,12 @@
 
 **Fix.** After a file error, the spool of a read continues in the heap, within its mailbox's share of the memory budget. If
 that is spent too, the command gets `NO`, or the connection closes if a response has begun. A full spool does not make the front-end unready,
-because it still serves every read, and the cluster's status does not report it. A large `APPEND` reads and discards
+because it still serves every read. A large `APPEND` reads and discards
 the rest of its literal, so that it cannot pass for commands, and gets `NO [UNAVAILABLE]`.
+
+`cluster status` still said nothing, because only storage nodes reported their free space. A front-end's heartbeat now says when the largest
+email would not fit, and the status warns. A thread of its own reads the free space, so a stalled disk stops no heartbeat.
+`ClusterDiagnosisTest.fullSpoolIsAWarning` failed without that, and `operator/status_omits_full_spool.py` now exits with 0.
 
 The same tester's lead on `IDLE` held too: if its first poll failed for lack of memory, the session answered `NO` and took
 the next command for a `DONE`. It now counts as idling only after that poll.

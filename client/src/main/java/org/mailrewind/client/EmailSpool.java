@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.OverloadedException;
@@ -55,6 +56,14 @@ public final class EmailSpool implements AutoCloseable {
      */
     public static EmailSpool createForRead(Path directory, Object owner) {
         return new EmailSpool(directory, owner, MemoryBudget.PROCESS.openReservation(owner));
+    }
+
+    /** Describes the free space of {@code directory} for an operator if an email of {@code maxEmailBytes} does not fit. */
+    public static Optional<String> findShortage(Path directory, long maxEmailBytes) {
+        long freeBytes = directory.toFile().getUsableSpace();
+        return SpoolSpace.hasSpaceFor(maxEmailBytes, freeBytes)
+                ? Optional.empty()
+                : Optional.of("only " + (freeBytes >> 20) + " MiB free for its spool " + directory);
     }
 
     /** Appends and consumes the remaining bytes of {@code data}. */

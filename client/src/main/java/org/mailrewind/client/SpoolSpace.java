@@ -30,7 +30,7 @@ final class SpoolSpace implements AutoCloseable {
         long free = freeBytes.getAsLong();
         synchronized (BYTES_BY_OWNER) {
             long otherBytes = BYTES_BY_OWNER.getLong(owner) - sizeBytes;
-            long headroomBytes = otherBytes + Math.min(sizeBytes + extraBytes, (free + totalBytes) / HEADROOM_DIVISOR);
+            long headroomBytes = otherBytes + computeHeadroomBytes(sizeBytes + extraBytes, free);
             if (extraBytes + headroomBytes > free) {
                 throw new IOException("the disk has " + free + " free bytes, and this client's spool files hold "
                         + (otherBytes + sizeBytes));
@@ -38,6 +38,17 @@ final class SpoolSpace implements AutoCloseable {
             addBytes(owner, extraBytes);
         }
         sizeBytes += extraBytes;
+    }
+
+    /** Returns whether an owner without other files could write a file of {@code fileBytes}. */
+    static boolean hasSpaceFor(long fileBytes, long freeBytes) {
+        return fileBytes + computeHeadroomBytes(fileBytes, freeBytes) <= freeBytes;
+    }
+
+    private static long computeHeadroomBytes(long fileBytes, long freeBytes) {
+        synchronized (BYTES_BY_OWNER) {
+            return Math.min(fileBytes, (freeBytes + totalBytes) / HEADROOM_DIVISOR);
+        }
     }
 
     /** Idempotent. */

@@ -11,6 +11,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class EmailSpoolTest {
     @Test
+    void shortageIsReportedIfTheLargestEmailDoesNotFit(@TempDir Path directory) {
+        assertThat(EmailSpool.findShortage(directory, 1)).isEmpty();
+        assertThat(EmailSpool.findShortage(directory, directory.toFile().getTotalSpace())
+                        .orElseThrow())
+                .endsWith("MiB free for its spool " + directory);
+    }
+
+    @Test
     void repeatedReadsShareOneMapping(@TempDir Path directory) {
         try (EmailSpool spool = new EmailSpool(directory, this)) {
             spool.moveToFile();

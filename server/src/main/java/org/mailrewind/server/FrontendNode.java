@@ -85,6 +85,7 @@ final class FrontendNode {
                 .toList();
         FrontendAgent agent = context.register(FrontendAgent.start(
                 describeFrontend(context), seeds, transport.getClient(), shardClient, context.registry));
+        agent.monitorSpool(spoolDirectory, maxEmailBytes);
 
         context.bindAdminPort(AdminServer.forFrontend(
                 context.credentials.tokens(),

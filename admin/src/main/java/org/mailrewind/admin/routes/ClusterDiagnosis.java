@@ -189,9 +189,13 @@ final class ClusterDiagnosis {
                 .map(NodeReport::getDiskShortage)
                 .filter(shortage -> !shortage.isEmpty())
                 .ifPresent(shortage -> {
-                    healthy &= !survey.holdsReplicas(node);
-                    problems.add(node.getDescription().getName() + " has " + shortage
-                            + "; free some space, purge mail or add a node");
+                    String finding = node.getDescription().getName() + " has " + shortage;
+                    if (node.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND) {
+                        warnings.add(finding + ", so it defers large emails; free some space on its disk");
+                    } else {
+                        healthy &= !survey.holdsReplicas(node);
+                        problems.add(finding + "; free some space, purge mail or add a node");
+                    }
                 });
     }
 

@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.core.instrument.distribution.ValueAtPercentile;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMapPoller;
 import org.mailrewind.coordinator.driver.ThreadScheduler;
@@ -30,9 +32,11 @@ public final class FrontendAgent implements AutoCloseable {
     private final ShardMapPoller poller;
     private final ThreadScheduler thread = new ThreadScheduler("node-heartbeat");
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
+    private final ThreadScheduler spoolThread = new ThreadScheduler("spool-space");
     private final SlowNodes slowNodes = new SlowNodes(System::nanoTime);
     private final DelayMeter delayMeter;
     private volatile boolean draining;
+    private volatile String spoolShortage = "";
     private Topology topology = Topology.getDefaultInstance();
     private boolean leaderAnswered;
 
@@ -67,6 +71,14 @@ public final class FrontendAgent implements AutoCloseable {
         return agent;
     }
 
+    /** Adds a lack of space in {@code spoolDirectory} to the heartbeats, which a stalled disk must not delay. */
+    public void monitorSpool(Path spoolDirectory, long maxEmailBytes) {
+        spoolThread.repeat(
+                NodeMethods.HEARTBEAT_INTERVAL_MS,
+                () -> spoolShortage =
+                        EmailSpool.findShortage(spoolDirectory, maxEmailBytes).orElse(""));
+    }
+
     /** Returns false while this front-end is stopping, or is slow and others can take its clients. */
     public boolean isReady() {
         return !draining && slowNodes.findOwnSlowness().isEmpty();
@@ -82,6 +94,7 @@ public final class FrontendAgent implements AutoCloseable {
         thread.close();
         delayThread.close();
         poller.close();
+        spoolThread.close();
     }
 
     private void sendHeartbeats(ShardClient shardClient) {
@@ -94,6 +107,7 @@ public final class FrontendAgent implements AutoCloseable {
             shardClient.updateShardMap(Topologies.toShardMap(topology));
         }
         NodeReport.Builder report = NodeReports.startReport(description, topology, slowNodes, thread.getTimeMs())
+                .setDiskShortage(spoolShortage)
                 .setClientLatency(summarizeLatency());
         delayMeter.takeDelays().filter(_ -> !draining).ifPresent(report::setDelays);
         for (NodeAddress replica :
