@@ -31,12 +31,24 @@ operation reaches a shard late, and the shard does not store the coordinator's t
 
 **Fix.** Every operation that the shard has started limits it.
 
+## space-1, for an operation on one mailbox
+
+**Symptom.** The command that `mailbox delete` prints to revert it was refused 72 s later, because another shard was over its budget.
+
+**Cause.** Such an operation reaches only its mailbox's shard, but an undo without a scope needs every shard's history.
+
+**Fix.** If the rewind point is refused, and the repair only cancels such operations, `undo run` takes their mailboxes as its scope
+(`UndoRoutes.findImpliedScope`). The repair changes no other mailbox, so the result is the same. Adding `--mailbox` to the printed command
+would have left the console and the manual's example refused. An unscoped `undo rewind` stays refused, as documented, because any repair
+can follow it. Its error names `--mailbox`.
+
+**Test.** `history/other_shard_blocks_mailbox_restoration.py` exited with 1 before the fix and exits with 0 now. It takes 80 s, so CI does not run it.
+
 ## Cost and limits
 
 - A shard with a recent operation can exceed its budget by a day's removals, as documented. That now includes those before the operation,
   and every shard after a cluster-wide purge. The logged command is unchanged, so replicas of earlier releases agree.
-- By the source, an operation on one mailbox reaches only that mailbox's shard. If another shard's budget has reclaimed the rewind
-  point, the cancellation needs `--mailbox`. A shard also cannot protect an operation that it has not yet received.
+- A shard cannot protect an operation that it has not yet received.
 
 ## Tests
 

@@ -136,18 +136,20 @@ public record OperationRoutes(Backend backend) {
         return Json.toArray(operations, operation -> describeOperation(operation, undos.listCancellingIds(operation)));
     }
 
+    /** Returns an empty string for a purge of every mailbox. */
+    static String getMailboxAddress(Operation operation) {
+        return operation.hasPurge()
+                ? operation.getPurge().getAddress()
+                : operation.getDeleteMailbox().getAddress();
+    }
+
     private static ObjectNode describeOperation(Operation operation, List<Long> cancellingUndos) {
         PurgeRequest purge = operation.getPurge();
 
         return describeOrigin(operation.getOrigin())
                 .put("operation_id", Names.formatOperation(operation.getId()))
                 .put("kind", operation.hasPurge() ? "purge" : "delete-mailbox")
-                .put(
-                        "mailbox",
-                        Json.toNullIfEmpty(
-                                operation.hasPurge()
-                                        ? purge.getAddress()
-                                        : operation.getDeleteMailbox().getAddress()))
+                .put("mailbox", Json.toNullIfEmpty(getMailboxAddress(operation)))
                 .put("folder", Json.toNullIfEmpty(purge.getFolder()))
                 .put("received_before", operation.hasPurge() ? formatAgeLimit(purge) : null)
                 .put("running", operation.getCompletedMs() == 0)

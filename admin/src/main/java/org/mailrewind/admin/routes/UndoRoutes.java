@@ -154,9 +154,39 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 open.getRepair().getUntil());
         backend.checkPrecondition(request, () -> {
             checkScope(backend, open.getScope());
-            checkRetained(open.getRewindPoint(), open.getScope());
+            try {
+                checkRetained(open.getRewindPoint(), open.getScope());
+            } catch (RefusedException refusal) {
+                open.setScope(findImpliedScope(open).orElseThrow(() -> refusal));
+                checkRetained(open.getRewindPoint(), open.getScope());
+            }
         });
         return backend.submit(request, Command.newBuilder().setOpenUndo(open));
+    }
+
+    /**
+     * Returns the mailboxes of the cancelled operations, if {@code open} has no scope and can change no other mailbox.
+     * With that scope it has the same result, and needs no history of the other shards.
+     */
+    private Optional<UndoScope> findImpliedScope(OpenUndo.Builder open) throws InterruptedException {
+        List<Long> operationIds = open.getRepair().getCancelledOperationsList();
+        Repair cancellation =
+                Repair.newBuilder().addAllCancelledOperations(operationIds).build();
+        if (operationIds.isEmpty()
+                || !open.getRepair().equals(cancellation)
+                || !open.getScope().equals(UndoScope.getDefaultInstance())) {
+            return Optional.empty();
+        }
+        CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
+        List<String> addresses = operationIds.stream()
+                .map(id -> States.findOperation(state, id)
+                        .map(OperationRoutes::getMailboxAddress)
+                        .orElse(""))
+                .distinct()
+                .toList();
+        return addresses.contains("")
+                ? Optional.empty()
+                : Optional.of(UndoScope.newBuilder().addAllAddresses(addresses).build());
     }
 
     static UndoScope parseScope(Backend backend, Fields fields) {
@@ -214,7 +244,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                     FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                     "the history at " + Names.formatPoint(point)
                             + " has been reclaimed; the oldest possible rewind point is "
-                            + Names.formatTime(horizonMs));
+                            + Names.formatTime(horizonMs)
+                            + (mayConcernAll && refusingShards.size() < calls.size()
+                                    ? "; some shards still have that history, so an undo with `--mailbox` may reach it"
+                                    : ""));
         }
     }
 
