@@ -15,8 +15,8 @@
 The tester also saw these once, and they are fixed: flags after `;2,` or `!2,` in copies from Windows, Thunderbird's forwarded bit,
 a subscription to `V/2`, an empty `metrics_only:` that gave a token all rights, and one secret under two roles.
 
-**Limits.** A copy of a 0.2.0 backup has new change times, so admin-6 can still show there; the email returns once either way. A
-directory without `mailrewind-source` is adopted by its next export. Two exports into one directory take no lock.
+**Limits.** [A copy of a 0.2.0 backup](bug-admin-6-copied-backup.md) has new change times. A directory without
+`mailrewind-source` is adopted by its next export.
 
 **Tests.** The new cases of `SourceReadersTest`, `BackupIT`, `ConfigurationTest` and `CredentialsTest` failed without the fixes. The
 seven scripts exit with 0. That of admin-10 now also accepts the refusal.

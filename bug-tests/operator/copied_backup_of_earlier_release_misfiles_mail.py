@@ -3,7 +3,7 @@
 
 Trigger: 0.2.0 exports after each step. The user flags `invoice` and moves it from INBOX to Taxes, renames Work, which holds
 `plan`, to Job, and deletes both emails. After the upgrade, the operator exports once more, copies the backup and imports the
-copy. With --control, the operator imports the original.
+copy. With --control, the operator imports the original. In the scenario `unexported`, no export follows the upgrade.
 Expected (MIG-4): each email returns from its newest file: to Taxes with its flag, and to Job.
 Got: exit status 0, and an email returns from an outdated file, because the copy has new change times.
 """
@@ -67,11 +67,12 @@ def check_restore(arguments: argparse.Namespace) -> str | None:
                 session.run_command(command)
         run_migration("export")
         upgrade_cluster(cluster)
-        run_migration("export")
+        if arguments.scenario == "exported":
+            run_migration("export")
         copy_backup(cluster.directory / "backup", cluster.directory / "copy")
         run_migration("import", "backup" if arguments.control else "copy")
         actual = read_flags(cluster)
         return None if actual == expected else f"expected {expected}, got {actual}"
 
 
-run_script(check_restore, 27400)
+run_script(check_restore, 27400, ("exported", "unexported"))

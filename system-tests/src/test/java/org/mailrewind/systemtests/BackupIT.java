@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.bench.cluster.CommandLineClient;
+import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
@@ -609,6 +611,67 @@ class BackupIT {
         importBackup(address);
 
         assertThat(describeMessages(address)).isEqualTo(expected);
+    }
+
+    @Test
+    void copyOfABackupOfRelease02RestoresTheLastFile() throws Exception {
+        append("INBOX", createEmail("invoice"));
+        exportMailbox();
+        runImap("SELECT INBOX", "MOVE 1 Archive");
+        List<String> expected = describeMessages(address);
+        exportMailbox();
+        runImap("SELECT Archive", "STORE 1 +FLAGS (\\Deleted)", "CLOSE");
+        exportMailbox();
+        // Release 0.2.0 did not write this file.
+        Files.delete(backup.resolve(".Archive/mailrewind-deleted"));
+
+        exportMailbox();
+        // As in a copy, the outdated file gets the latest change time.
+        try (Stream<Path> files = Files.list(backup.resolve("cur"))) {
+            Files.writeString(files.findFirst().orElseThrow(), createEmail("invoice"));
+        }
+        exportMailbox();
+        importBackup(address);
+
+        assertThat(describeMessages(address)).isEqualTo(expected);
+
+        // The restored email has another id, and its file supersedes both earlier ones.
+        runImap("SELECT Archive", "MOVE 1 Sent");
+        expected = describeMessages(address);
+        exportMailbox();
+        runImap("SELECT Sent", "STORE 1 +FLAGS (\\Deleted)", "CLOSE");
+        exportMailbox();
+        importBackup(address);
+
+        assertThat(describeMessages(address)).isEqualTo(expected);
+    }
+
+    @Test
+    void exportRefusesTheDirectoryOfARunningExport() throws Exception {
+        AtomicReference<CommandResult> secondResult = new AtomicReference<>();
+        hook = request -> {
+            if (request.contains("/messages?folder=INBOX") && secondResult.get() == null) {
+                secondResult.set(CLUSTER.execute("mailbox", "export", address, "--maildir", backup.toString()));
+            }
+            return Fault.NONE;
+        };
+        append("INBOX", createEmail("invoice"));
+
+        exportMailbox();
+
+        assertThat(secondResult.get().exitStatus()).isEqualTo(1);
+        assertThat(secondResult.get().stderr()).contains("another export");
+        checkBackupIsExact();
+    }
+
+    @Test
+    void earliestAndLatestImapDatesAreRestored() throws Exception {
+        append("INBOX \"01-Jan-0001 00:00:00 +1800\"", createEmail("earliest"));
+        append("INBOX \"31-Dec-9999 23:59:59 -1800\"", createEmail("latest"));
+
+        exportMailbox();
+
+        checkBackupIsExact();
     }
 
     @Test

@@ -12,7 +12,10 @@ import java.util.Optional;
 
 /** Parses the common spellings of an instant. A time without a zone, or with an abbreviation such as CST, is none. */
 final class Times {
-    private static final int MAX_YEAR = 9999;
+    // The instants that have a four-digit year in some zone. In UTC, the last ones are in the year 10000.
+    private static final Instant MIN_TIME = Instant.parse("-9999-01-01T00:00:00+18:00");
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999-18:00");
+
     private static final List<DateTimeFormatter> FORMATS = List.of(
             // RFC 3339, ISO 8601 and the console
             createFormat("uuuu-MM-dd['T'][ ]", ""),
@@ -34,8 +37,8 @@ final class Times {
                 .replaceFirst("(?<=:\\d\\d),(?=\\d)", ".");
         return FORMATS.stream()
                 .flatMap(format -> parseTime(normalized, format).stream())
-                .filter(time -> Math.abs(time.getYear()) <= MAX_YEAR)
                 .map(OffsetDateTime::toInstant)
+                .filter(time -> !time.isBefore(MIN_TIME) && !time.isAfter(MAX_TIME))
                 .findFirst();
     }
 

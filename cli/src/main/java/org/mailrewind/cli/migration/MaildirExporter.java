@@ -1,11 +1,14 @@
 package org.mailrewind.cli.migration;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +69,17 @@ public final class MaildirExporter {
     /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
+        createSubdirectories(root);
+        // Concurrent exports would share temporary files, and mix their keyword letters and UID lists.
+        try (FileChannel lockFile = FileChannel.open(root.resolve(MaildirFormat.LOCK_FILE), CREATE, WRITE)) {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("another export is writing to " + root + "; wait until it has ended");
+            }
+            return writeMailbox(root, initialMailbox);
+        }
+    }
+
+    private ObjectNode writeMailbox(Path root, JsonNode initialMailbox) throws IOException, InterruptedException {
         totalCount = initialMailbox.path("message_count").asLong();
         claimDirectory(root, initialMailbox.path("address").asText());
         renameEarlierDirectories(root);
@@ -126,7 +140,6 @@ public final class MaildirExporter {
             throw new IOException(root + " holds an export of " + previousSource + ", not of " + source
                     + "; export into a new directory");
         }
-        createSubdirectories(root);
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SOURCE_FILE, source + "\n");
         }
@@ -170,9 +183,6 @@ public final class MaildirExporter {
 
     /** Resumes an export of release 0.1.0, which encoded a dot differently, and a tilde or backslash not at all. */
     private static void renameEarlierDirectories(Path root) throws IOException {
-        if (!Files.isDirectory(root)) {
-            return;
-        }
         try (DirectoryStream<Path> directories =
                 Files.newDirectoryStream(root, ".*{" + MaildirFormat.BASE64_DOT + ",~,\\\\}*")) {
             for (Path directory : directories) {
@@ -294,12 +304,7 @@ public final class MaildirExporter {
         Map<Path, Set<String>> currentBaseNames = new HashMap<>();
         foldersByDirectory.forEach((directory, folder) ->
                 currentBaseNames.put(directory, folder.uidsByBaseName().keySet()));
-        Set<String> currentEmailIds = currentBaseNames.values().stream()
-                .flatMap(Set::stream)
-                .map(baseName ->
-                        requireNonNull(MaildirFormat.findExportedName(baseName)).emailId())
-                .collect(Collectors.toSet());
-        createSubdirectories(root);
+        Set<String> currentEmailIds = SupersededFiles.collectEmailIds(currentBaseNames);
         Set<Path> directories = new TreeSet<>(foldersByDirectory.keySet());
         directories.addAll(listExportedDirectories(root));
         Map<Path, Set<String>> deletedLists = new HashMap<>();
@@ -308,6 +313,7 @@ public final class MaildirExporter {
             deletedLists.put(
                     directory, isOutdated ? new TreeSet<>() : listDeletedBaseNames(directory, currentEmailIds));
         }
+        SupersededFiles.addLastUnlisted(deletedLists, currentBaseNames);
         SupersededFiles.removeSuperseded(deletedLists, currentBaseNames);
         for (Path directory : directories) {
             createSubdirectories(directory);

@@ -8,8 +8,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
@@ -51,6 +53,15 @@ final class MaildirFiles {
                     + "; export it again, or rename the file to import it as it is");
         }
         return email;
+    }
+
+    /** Returns when an exported file was last written or renamed. Its modification time is its email's date. */
+    static FileTime readChangeTime(Path file) {
+        try {
+            return (FileTime) Files.getAttribute(file, "unix:ctime");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static byte[] decodeEmail(Path file) throws IOException {

@@ -41,6 +41,9 @@ final class MaildirFormat {
     /** Names the mailbox and the installation whose email ids the base names hold. */
     static final String SOURCE_FILE = "mailrewind-source";
 
+    /** An empty file that a running export locks. */
+    static final String LOCK_FILE = "mailrewind-lock";
+
     /** What an export records in a file's base name. */
     record ExportedName(Instant date, int zoneMinutes, String emailId, long sizeBytes) {}
 

@@ -1,8 +1,6 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -124,13 +122,9 @@ final class MessageMatcher {
         return unpairedFiles.stream().skip(unpairedFolders.size()).toList();
     }
 
-    /** Release 0.2.0 did not record which file of a deleted email is its last. A file's own time is its email's date. */
+    /** Release 0.2.0 did not record which file of a deleted email is its last. */
     private static FileTime readChangeTime(Source file) {
-        try {
-            return (FileTime) Files.getAttribute(Path.of(file.message().location()), "unix:ctime");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return MaildirFiles.readChangeTime(Path.of(file.message().location()));
     }
 
     private static Map<Message, Deque<Message>> findPairedCopies(List<Source> sources, Set<Message> paired) {
