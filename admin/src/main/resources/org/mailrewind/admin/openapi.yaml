@@ -744,6 +744,9 @@ components:
         paused: {type: boolean}
         in_force: {type: boolean, description: "Only in GET /api/v1/undos: it is committed, and not reverted for every mailbox"}
         reverted_by: {type: array, items: {type: string}, description: "Only in GET /api/v1/undos: the undos in force that revert it, wholly or in part"}
+        notice:
+          description: The undo's own wording. Null if it has none, and in lists.
+          anyOf: [{$ref: "#/components/schemas/NoticeWording"}, {type: "null"}]
         repair_actor: {type: string}
         repair_set_at: {type: [string, "null"]}
         error: {type: [string, "null"], description: Why the undo aborted or cannot continue}

@@ -508,12 +508,28 @@ class ConsoleIT {
     }
 
     @Test
+    void showsWhyAnOversizedMailboxIsNotRepaired() throws Exception {
+        openReplayedUndo();
+        signIn("admin.token");
+        showView("Commit");
+
+        overrideUndoStatus(
+                Map.of("oversized_mailboxes", List.of(Map.of("address", "ann@example.com", "error", "the reason"))));
+
+        browser.waitForText("[aria-label='Too large, and not repaired'] tr", "ann@example.com the reason");
+    }
+
+    @Test
     void retriesAndSkipsFailedMailboxesAndShowsAFailedVerification() throws Exception {
         String address = CLUSTER.takeUnusedMailbox();
         Map<String, Object> failure =
                 Map.of("failed_mailboxes", List.of(Map.of("address", address, "error", "unreadable")));
         openReplayedUndo();
-        String abortedId = CLUSTER.run("undo", "abort").required("id").asText();
+        String abortedId = getUndo().required("id").asText();
+        CLUSTER.run(
+                "notice", "set", "--undo", abortedId, "--sender", "Büro <help@example.com>", "--phrase", "sent_by=Von");
+        JsonNode expectedNotice = CLUSTER.run("undo", "abort").path("notice");
+        assertThat(expectedNotice.toString()).contains("Büro", "Von");
         signIn("admin.token");
         showView("Commit");
 
@@ -524,6 +540,7 @@ class ConsoleIT {
         browser.waitForText(".notice", "Ready to commit");
         assertThat(getUndo().required("id").asText()).isNotEqualTo(abortedId);
         assertThat(getUndo().required("skipped_mailboxes")).isEmpty();
+        assertThat(getUndo().required("notice")).isEqualTo(expectedNotice);
         browser.clickElement("button", "Skip…");
         browser.clickElement("dialog button", "Skip");
         browser.waitForText("dl", "Skipped\n" + address);

@@ -120,9 +120,11 @@ public record NoticeRoutes(Backend backend) {
     }
 
     private static ObjectNode describeWording(String scope, @Nullable String name, NoticeWording wording) {
+        return Json.createObject().put("scope", scope).put("name", name).setAll(describeWording(wording));
+    }
+
+    static ObjectNode describeWording(NoticeWording wording) {
         ObjectNode json = Json.createObject()
-                .put("scope", scope)
-                .put("name", name)
                 .put("sender", decodeField(wording.getSender()))
                 .put("subject", decodeField(wording.getSubject()))
                 .put("text", Json.toNullIfEmpty(wording.getText().replace("\r", "")));

@@ -73,6 +73,7 @@ final class UndoJson {
         json.set("mailboxes", Json.toArray(undo.getScope().getAddressesList()));
         json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
         json.set("repair", describeRepair(undo.getRepair()));
+        json.set("notice", undo.hasNotice() ? NoticeRoutes.describeWording(undo.getNotice()) : null);
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
         List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());

@@ -68,6 +68,7 @@
  *   seconds_left: number | null, mailboxes_done: number, mailboxes_total: number, mailboxes_changed: number,
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
+ *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
  *   verification: Verification | null, rescan: Rescan | null}} Undo
  */
 

@@ -108,7 +108,11 @@ async function repeatStep(undo, skip) {
         "Another filter became active after this repair was set. Reuse its repair, and check the script.",
       );
     }
-    const repair = { ...buildRepairRequest(draft), override_later_filters: undo.repair.override_later_filters };
+    const repair = {
+      ...buildRepairRequest(draft),
+      override_later_filters: undo.repair.override_later_filters,
+      notice: undo.notice ?? undefined,
+    };
     openUndo = await changeUndo("rewind", null, buildRewindRequest(draft));
     recordSentRepair(await changeUndo("repair", openUndo, repair));
   }
@@ -140,11 +144,16 @@ function renderFailedMailboxes(undo, options) {
       renderActionButton("Skip…", { ...options, variant: "small" }, skipMailboxes),
       renderActionButton("Retry", { ...options, variant: "small" }, () => repeatStep(undo, [])),
     ],
-    renderTable(undo.failed_mailboxes, [
-      ["Mailbox", ({ address }) => address],
-      ["Error", ({ error }) => span("user-text", error)],
-    ]),
+    renderMailboxErrors(undo.failed_mailboxes),
   );
+}
+
+/** @param {Undo["failed_mailboxes"]} errors */
+function renderMailboxErrors(errors) {
+  return renderTable(errors, [
+    ["Mailbox", ({ address }) => address],
+    ["Error", ({ error }) => span("user-text", error)],
+  ]);
 }
 
 /** Returns the latest undo and, if that was aborted, the latest committed one. */
@@ -154,7 +163,14 @@ function listShownUndos() {
 
 /** Returns the fields that {@link renderProblems} depends on. */
 export function getProblemsKey() {
-  return listShownUndos().map((undo) => [undo.id, undo.state, undo.error, undo.blocked_shards, undo.failed_mailboxes]);
+  return listShownUndos().map((undo) => [
+    undo.id,
+    undo.state,
+    undo.error,
+    undo.blocked_shards,
+    undo.failed_mailboxes,
+    undo.oversized_mailboxes,
+  ]);
 }
 
 /** @param {ActionOptions} options */
@@ -194,5 +210,8 @@ function renderUndoProblems(undo, options) {
         ),
       ),
     undo.failed_mailboxes.length > 0 && renderFailedMailboxes(undo, options),
+    undo.oversized_mailboxes.length > 0 &&
+      undo.state !== "aborted" &&
+      renderCard("Too large, and not repaired", false, renderMailboxErrors(undo.oversized_mailboxes)),
   ];
 }
