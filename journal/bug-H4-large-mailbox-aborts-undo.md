@@ -11,8 +11,20 @@ and replays again. Its status and report list them as `oversized_mailboxes`, and
 revised repair includes them again. Any other failure still aborts, since it may mean that the repair is wrong.
 
 **What remains.** The limit itself: such a mailbox needs a larger heap or a later rewind point. A mailbox that more than triples between
-the replay and the commit still makes the undo wait for `undo commit`, after all others have been cut over. Skipping it there would
-drop a repair that the operator has reviewed.
+the replay and the commit still makes the undo wait for `undo commit`, after all others have been cut over.
+`limits/grown_mailbox_blocks_commit.py` shows it, and is expected to fail.
+
+**A failed attempt.** `UndoCommands.canSkipFailedMailboxes` was extended to the commit. Both builds then ran that script's case with 20 s of
+retention and a second email, which the filter discarded. 30 s after `undo commit`, the nodes were restarted with 3 GiB of heap.
+
+| Build | `undo commit` | With the larger heap |
+| --- | --- | --- |
+| With the skip | Committed | A new undo was refused as reclaimed. The discarded email was lost. |
+| Without it | Waited, and named the mailbox | `undo commit` restored the email. |
+
+The end of a commit releases the history, so the skip turns a wait into a loss after the operator has approved the repair. It was not kept.
+A higher limit only moves the case, since the commit already gets three quarters of the memory budget. A replay that spills to disk would
+fix it, and was not tried.
 
 **Cost.** The replay runs twice.
 

@@ -2,8 +2,11 @@
 
 **Found** in an earlier review of this project.
 
-**No complete fix exists.** Only a read finds damage, and it can occur right after the last read. A status that waited for
-proof would never be healthy, at any scrub rate. `bug-tests/storage/unread_damage_is_reported_healthy.py` shows the delay.
+**No complete fix exists.** Take two runs that differ only in that a block of one disk changes silently at time t. Until the node reads
+that block, every process has the same inputs in both, so the status is the same. It is either healthy in the damaged run, or unhealthy
+in the intact one, and then always, since t is arbitrary. To report any damage within d seconds, a node with S bytes must read S / d
+bytes per second: 100 GB/s for 2 TB and 20 s. Peers' checksums do not help, because the block must be read to be compared.
+`bug-tests/storage/unread_damage_is_reported_healthy.py` shows the delay: at its `storage.scrub_rate`, 20 s cover 1.3 MB of 18 MB.
 
 **What is fixed.**
 
