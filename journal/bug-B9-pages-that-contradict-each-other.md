@@ -10,5 +10,4 @@ the keyword limit of an atomic write, the widening of a time, when a repair's fi
 mail that returns unread, a first fetch on a full disk, a `FETCH` that ends with `NO`, unread damage in a healthy cluster, subjects
 in notices, the paths without a token, and the size of the log.
 
-**Left:** the changelog of 0.2.0 still has its sentences about concurrent identical mail, `$UndoNotice` from 0.1.0 and the end of
-sessions. Nobody has checked every page against the product, and no test does, except for the generated references.
+**Left:** nobody has checked every page against the product, and no test does, except for the generated references.

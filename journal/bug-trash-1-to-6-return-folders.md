@@ -1,6 +1,8 @@
 # Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)
 
-**Found by** an independent tester (a model), area undo rules, in the fix of L1. **All six are open, and no fix has been tried.**
+**Found by** an independent tester (a model), area undo rules, in the fix of L1. **All six are open.** A fix that recomputes the pending returns on each
+timeline is unfinished and untested, in [pending-returns.patch](pending-returns.patch). [strict-return-checker.patch](strict-return-checker.patch) is the fault
+checker for that rule; it has passed only its unit tests. Apply both or neither.
 The fix of L1 stays, because the loss that it prevents is worse than its regressions.
 
 Each case begins with unread mail that a filter misfiled to Junk and its user moved or copied to a folder of their own.

@@ -75,4 +75,4 @@ def check_restore(arguments: argparse.Namespace) -> str | None:
         return None if actual == expected else f"expected {expected}, got {actual}"
 
 
-run_script(check_restore, 27400, ("exported", "unexported"))
+run_script(check_restore, 27400, scenarios=("exported", "unexported"))

@@ -93,6 +93,9 @@ class ClusterDiagnosisTest {
                 .singleElement()
                 .asString()
                 .contains("[storage1, storage3] and [storage2]");
+    }
+
+    @Test
     void fullSpoolIsAWarning() {
         status.getFrontendsBuilder(0).setDiskShortage("the shortage");
         assertOnlyWarning("frontend1 has the shortage, so it defers large emails");
