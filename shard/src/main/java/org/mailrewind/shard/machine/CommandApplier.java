@@ -90,7 +90,7 @@ final class CommandApplier {
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
-            case RECORD_GAP -> new GapCommands(shard).recordGap(command.getRecordGap());
+            case RECORD_GAP -> new GapCommands(shard).recordGap(command.getRecordGap(), undoApplier);
             case COMPACT_SEGMENT -> {
                 shard.compactSegment(command.getCompactSegment());
                 yield true;

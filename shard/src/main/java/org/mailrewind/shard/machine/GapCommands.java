@@ -4,7 +4,7 @@ import java.util.List;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.shard.proto.RecordGap;
-import org.mailrewind.shard.undo.state.DirectiveApplier;
+import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
 import org.mailrewind.store.ShardWriter;
@@ -12,7 +12,7 @@ import org.mailrewind.store.ShardWriter;
 /** The writes that follow a possible loss of entries. */
 record GapCommands(ShardWriter shard) {
     /** Returns whether the command has added a gap. */
-    boolean recordGap(RecordGap command) {
+    boolean recordGap(RecordGap command, ShardStateMachine.UndoApplier undoApplier) {
         List<HistoryGap> gaps = shard.listGaps();
         long lastTerm = gaps.isEmpty() ? 0 : gaps.getLast().term();
         boolean isRecovery = command.getTerm() > lastTerm && Epochs.isGapBetween(lastTerm, command.getTerm());
@@ -30,7 +30,7 @@ record GapCommands(ShardWriter shard) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
         }
         if (isRecovery && command.getRenewsUidValidity()) {
-            DirectiveApplier.applyGap(new ShardTransaction(shard));
+            undoApplier.apply(UndoCommand.newBuilder().setLossyGap(true).build(), new ShardTransaction(shard));
         }
         return isRecovery || isRenewal;
     }
