@@ -13,11 +13,11 @@
 ## What remains
 
 If the front-end dies, or the outage lasts longer, the `COPY` stays partial: `interrupted_copy_is_partial.py` still exits with 1. Its unused quota reservation
-then lasts a minute (part of B5). No mail is lost, and the client gets no `OK`. These designs were considered, and none was built:
+then lasts a minute (part of B5). No mail is lost, and the client gets no `OK`. These designs were considered, and only the first was built:
 
 | Design | Why not |
 | --- | --- |
-| One log entry | Its apply time and its writes grow with the folder, and stop the shard's other mailboxes. A higher page size only moves the limit. |
+| One log entry | Its apply time and its writes grow with the folder, and stop the shard's other mailboxes. With an unbounded page, a `COPY` of 16,384 messages delayed another mailbox by 0.25 s, and one of 131,072 by 1.7 s. At 262,144 both sessions got `BYE` (one run). A higher page size only moves the limit. |
 | The leader finishes the `COPY` | The client has no `OK` and retries, so it gets every message twice instead of some. |
 | The leader removes the copies | Another session may have seen them and deleted the originals, so this can lose mail. |
 | Copies stay invisible until the last page | It is the right fix. But each page is a verb whose position identifies its messages, so it changes the history's format, replay and UID allocation. That is too much risk for duplicates after a crash. |

@@ -8,9 +8,23 @@ See [the spool](bug-H8-H15-protocols-2-spool.md) and [header padding](bug-W16-he
 
 ## S3: a flood of small emails delays light users
 
-**Open.** `small_email_flood_delays_light_user.py` shows it: under deliveries of 8 KB at three times the capacity, a light user's p99 was 856 ms, on a
-shared machine. No fix was tried for this release. Two earlier attempts were measured: turns with early refusals for small emails cut the successes to a
-third, and a limit on running commands met the goal for small emails but raised the light user's p99 under large ones to seconds.
+- **Symptom:** under deliveries of 8 KB at three times the capacity, a light user's p99 exceeded 250 ms (`small_email_flood_delays_light_user.py`).
+- **Cause:** the backlog waited in an event loop's sockets, where nothing orders it.
+- **Fix:** an email below 128 KiB takes a turn after it has been received, in a fair queue that is weighted by bytes. Larger emails do not enter it.
+- **Cost:** such an email can wait 1.5 s, or get `451`.
+- **Test:** `ReceivePacerTest` calls a new method, so it could not run without the fix.
+
+These are single runs of a prototype on an overloaded machine. The committed code has the last row's design, but was not measured, nor were 1 MB emails.
+
+| Turns per pass, and refusals | Successes, of capacity | Light user's p99, ms |
+| --- | --- | --- |
+| No turns, five runs | 71 to 127% | 483 to 819 |
+| 12, after 1.5 s | 5% | 348 |
+| 32, after 1.5 s | 12% | 350 |
+| 128, in the large emails' queue, which refuses at `RCPT` | 53% | 301 |
+| 64, never | 91% | 178 |
+| 128, never | 142% | 144 |
+| **128, after 1.5 s** | 92% | 162 |
 
 ## S9
 

@@ -8,4 +8,6 @@
 - **Rejected:** refusing such mail, which would bounce a notice that a user redirects to the help desk.
 - **Cost:** a DKIM signature that covers such a field no longer verifies, which matters to a rescan.
 - **No fix exists** for the text: a notice is an email, and its words are no secret. Whether a sender may use its `From` address is for the MTA's SPF and DMARC checks.
+  The real postmaster, and a user who redirects a notice, send that `From` through the same MTA with no authentication that Mailrewind can check. So a rule
+  that refuses or rewrites the imitation does the same to their mail. `sender_copies_notice_text.py` shows it.
 - **Test:** `SmtpSessionTest.headerFieldsOfANoticeAreRenamedEvenAcrossChunks`, which failed without the fix. `sender_imitates_notice.py` exits with 0.

@@ -6,8 +6,16 @@
 - **Fix:** from feature level 3, a login with such a hash computes an Argon2id hash in the background and logs it with the session's login epoch. The epoch stays,
   so no session ends, and a rehash that arrives after a password change is refused. A front-end computes one at a time, and none while logins wait.
 - **Cost:** one hash and one write per account. Its later logins cost an Argon2id verification per hour and front-end, also in benchmarks, whose accounts have
-  SSHA256 hashes. An account that never logs in keeps its hash.
+  SSHA256 hashes.
 - **Tests:** `ConnectionTest.loginReplacesAWeakHashAndEndsNoSession`, which failed without the fix, and `RehashTest`.
+
+## Accounts that never log in
+
+- **Fix:** from feature level 3, `mailbox create` and a password change store an Argon2id hash of the weak digest, with its algorithm and salt (`WRAPPED`).
+- **Cost:** one Argon2id hash per distinct weak hash, as for a `PLAIN` line. Equal hashes of one file stay equal.
+- **Tests:** `CommandLineTest.weakHashesAreWrappedFromFeatureLevel3`, which failed without the fix, and `PasswordHashesTest`. `weak_hash_stays_until_login.py` exits with 0.
+- **What remains:** hashes that were stored below level 3, or by `POST /mailboxes` (that script with `--api`). Wrapping a request's 10,000 hashes would take a
+  storage node an estimated 6 minutes of processor time. A background task of the leader could wrap both kinds; none was built.
 
 ## CVE-2022-3171 grants nothing here
 
