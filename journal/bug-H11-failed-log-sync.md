@@ -25,7 +25,8 @@ each time.
   error as damage would cut a log that may be intact.
 - A forced recovery fails if RocksDB's `MANIFEST` is damaged in both the database and its checkpoint, and its repetition takes the next best
   replica (`unopenable_database_fails_recovery.py --scenario manifest`). A database that does not open because of a table file is salvaged.
-  The Java binding has no `RepairDB`.
+  Opening the checkpoint with `best_efforts_recovery` was tried, and failed with the same error. The Java binding has no class for
+  `RepairDB`. Rebuilding the list from the table files was not attempted.
 
 **Tests.** `WriteAheadLogTest.repairWritesTheUnsyncedRecordsAgain` failed without the second write, and
 `RecoveryTest.replicaStaysOutOfServiceUntilItsLogIsWritable` without the repair. The latter had expected the halt; it still

@@ -52,7 +52,8 @@ close them, since the same power failure can restart the front-ends.
 and the group continues; the demotion exists for that. Suppose that B and C could also continue without A. Let A be cut off, B be copied,
 B and C acknowledge an email, C die, and B be restored. When A and B meet, they see what they see after a plain reboot of B, and serve without the
 email, although only one disk has lost data. So for each voter, either its reboot or its continuing with the learner must wait. The first is far
-more common while a node is away for days.
+more common while a node is away for days. A build without demotion confirmed this: `demoted_replica_cannot_replace_failed_voter.py` exited
+with 0, but a reboot of B, 15 s after C's death, then stopped the shard. The unchanged build served after that reboot.
 
 A snapshot of a virtual machine that includes its memory also restores the runtime record. It defeats the fence in any case,
 because the process does not restart.

@@ -30,12 +30,12 @@ Discarding a returning replica erased the only copy of the lost mail.
 one. It now waits for the rise, and `cluster status` says so. The rise needed a majority of each placement, which a sole survivor never has,
 so a recovered group with an upgraded leader now counts too. Raising only that shard's level was rejected: front-ends of 0.2.0 would
 use it. The cost is that the operator must finish the upgrade, and that the level rises only a minute after the coordinator has a leader.
-`ForcedRecoveryTest.recoveredShardAwaitsFeatureLevel3` and `UpgradePlannerTest` cover it. The script had required deliveries at level 2.
+`ForcedRecoveryTest.recoveredShardAwaitsFeatureLevel3` and `UpgradePlannerTest` failed with the fix disabled. The script had required deliveries at level 2.
 It now checks the identifiers of any that are accepted there, and again after the upgrade.
 
 **After two resumes.** A folder stored only the last skipped range of MODSEQs. A client that had seen lost entries, and stayed offline until
 after a change and a second resume, therefore kept its lost flags. A model found this by reading `Folder.getSharedModseq`. A folder now keeps
-every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntriesIsResynchronizedAfterASecondResume` covers it.
+every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntriesIsResynchronizedAfterASecondResume` failed with only the last range kept.
 
 ## What no fix can do
 

@@ -18,7 +18,7 @@ A shard that was recovered into a paused commit refused every later undo.
 
 **The rest of faults-1.** An adopted filter counted as an operator's, so a revert of its undo kept it. A filter now carries its undo to the
 shards. They return their last 20 lost filters, because the one that the revert restores can be lost too. Comparing sources was rejected:
-an operator may have set the repair's script. `CommandsTest.revertOfAnAdoptedCommitRestoresTheEarlierFilter` covers it, and
+an operator may have set the repair's script. `CommandsTest.revertOfAnAdoptedCommitRestoresTheEarlierFilter` failed with the fix disabled, and
 `revert_of_adopted_undo_keeps_filter.py` now exits with 0.
 
 **Limits.** Lost notice wording is not restored. A filter that was activated below feature level 3 names no undo.

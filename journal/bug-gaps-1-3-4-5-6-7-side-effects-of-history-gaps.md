@@ -18,7 +18,7 @@ gaps-4 were caused by it.
 lost commit from a recovered coordinator, which does not know when that commit ended. Now the shard ends the range itself: a commit that
 cancels clients reaches only to the shard's last lossy gap since the commit began. Directives carry that time, and shards return it to a
 recovered coordinator. If such a commit really was unfinished, the client's writes after the recovery need another undo.
-`ForcedRecoveryTest` covers both paths, and `history/recovered_commit_cancels_later_write.py` now exits with 0.
+`ForcedRecoveryTest` failed for both paths with the fix disabled, and `history/recovered_commit_cancels_later_write.py` now exits with 0.
 
 **Tests.** Each script exited with 1 for the tester, and exits with 0 now. `CommandsTest.repeatOfALostCommitCancelsNoLaterWrite` and a check in
 `HistoryGapTest` cover gaps-3 and gaps-5; they were not run without the fix. The other four have only their scripts.
