@@ -84,10 +84,15 @@ final class Protection {
 
     /** Rule 6: {@code source} is unhandled again, because the user has deleted its copy, which had {@code returnFolder}. */
     Message takeOverFromCopy(Message source, String returnFolder) {
-        if (!hasFlag(source, OPENED) && !UndoRules.endsReturnFolder(returnFolder, source.folder())) {
+        if (canTakeOver(source, returnFolder, state.getLastUndo())) {
             returnFolders.putIfAbsent(source.id(), returnFolder);
         }
         return InteractionFlags.remove(source, COPIED);
+    }
+
+    static boolean canTakeOver(Message source, String returnFolder, long lastUndo) {
+        return !InteractionFlags.hasAny(source, lastUndo, OPENED)
+                && !UndoRules.endsReturnFolder(returnFolder, source.folder());
     }
 
     /** Records a Fetch of this body alone. A client that opens a message which has \Seen does not add the flag again. */

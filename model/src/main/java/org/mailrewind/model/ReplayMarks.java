@@ -1,16 +1,13 @@
 package org.mailrewind.model;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +31,11 @@ public final class ReplayMarks {
      */
     record Fallback(MessageId id, EmailId emailId, EmailId originalEmailId, String folder) {}
 
+    /** The heap size of a pending return, in marks. */
+    private static final int PENDING_RETURN_MARK_COUNT = 3;
+
     final Map<MessageId, String> returnFolders = new HashMap<>();
-    private final Map<MessageId, String> listedReturnFolders = new HashMap<>();
+    final PendingReturns pendingReturns = new PendingReturns();
     private final Map<EmailId, List<Surplus>> surplusByEmail = new HashMap<>();
 
     /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
@@ -87,23 +87,35 @@ public final class ReplayMarks {
                 : returnFolders.keySet().stream().map(MessageId::value).sorted().toList();
     }
 
-    /** Returns one return folder per email, that of its lowest message id. {@code state} is this timeline. */
-    public List<ReturnFolder> listReturnFolders(MailboxState state) {
-        Map<EmailId, ReturnFolder> byEmail = new LinkedHashMap<>();
-        new TreeMap<>(returnFolders).forEach((id, folder) -> {
-            EmailId emailId = Objects.requireNonNull(state.getMessage(id)).emailId();
-            byEmail.putIfAbsent(emailId, new ReturnFolder(id, emailId, folder));
-        });
-        return List.copyOf(byEmail.values());
+    public boolean hasPendingReturn(long messageId) {
+        return pendingReturns.containsMessage(messageId);
     }
 
-    /** Returns the return folder, or the empty string, that each message had on this timeline when a Cutover last listed it. */
-    public Map<MessageId, String> getListedReturnFolders() {
-        return Collections.unmodifiableMap(listedReturnFolders);
+    /** Returns the pending returns after a Cutover at this point. {@code state} is this timeline. */
+    public PendingReturns computePendingReturns(MailboxState state) {
+        PendingReturns result = pendingReturns.createCopy();
+        listReturnFolderMessageIds().forEach(id -> addPendingReturn(result, new MessageId(id), state));
+        return result;
     }
 
-    void clearListedReturnFolder(MessageId id) {
-        listedReturnFolders.put(id, Objects.requireNonNullElse(returnFolders.remove(id), ""));
+    /** Gives {@code target} the return folder of message {@code id}, if any, also for the sources that could take it over. */
+    void addPendingReturn(PendingReturns target, MessageId id, MailboxState state) {
+        String folder = returnFolders.get(id);
+        if (folder == null) {
+            return;
+        }
+        List<Message> group = Stream.concat(Stream.of(id), streamSourceIds(id))
+                .map(state::getMessage)
+                .filter(Objects::nonNull)
+                .toList();
+        target.addGroup(group);
+        target.setFolder(id, folder);
+        for (Message source : group) {
+            if (target.getEntry(source.id()).getFolder().isEmpty()
+                    && Protection.canTakeOver(source, folder, state.getLastUndo())) {
+                target.setFolder(source.id(), folder);
+            }
+        }
     }
 
     /** Must follow each replayed Cutover, with the messages that the live mailbox had just after it. */
@@ -239,7 +251,8 @@ public final class ReplayMarks {
 
     /** Returns the number of marks that outlast the tracking of their messages. */
     public int getUntrackedMarkCount() {
-        return upgradedEmailIds.size() + listedReturnFolders.size();
+        return upgradedEmailIds.size()
+                + PENDING_RETURN_MARK_COUNT * pendingReturns.getEntries().size();
     }
 
     /** The position of a message that a Deliver created is its email's id. No other message is ever surplus or spare. */

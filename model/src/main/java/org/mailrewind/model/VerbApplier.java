@@ -78,6 +78,7 @@ public final class VerbApplier {
     /** Applies the verb under {@code upgradedRulesVersion} to the emails of {@link ReplayMarks#upgradeEmail}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
         beginVerb(record, rulesVersion, upgradedRulesVersion);
+        marks.pendingReturns.applyVerb(position, record.getVerb(), state);
         namedSecondMessageIds.clear();
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
@@ -122,6 +123,7 @@ public final class VerbApplier {
     /** Rule 2: notes a verb that a repair cancels. Whoever deletes the source of a cancelled copy may rely on that copy. */
     public void skipCancelled(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
         Verb verb = record.getVerb();
+        marks.pendingReturns.loadRecordedEntries(record.getPosition(), verb);
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
             if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
@@ -345,7 +347,7 @@ public final class VerbApplier {
         if (returnFolder != null) {
             marks.streamSourceIds(message.id())
                     .map(state::getMessage)
-                    .filter(source -> source != null && !isBeingDeleted(source, returnFolder))
+                    .filter(source -> source != null && !PendingReturns.isBeingDeleted(source, returnFolder))
                     .findFirst()
                     .ifPresent(source -> {
                         marks.returnFolders.remove(message.id());
@@ -353,12 +355,6 @@ public final class VerbApplier {
                     });
         }
         return protection.skipsDeletion(message, named);
-    }
-
-    private static boolean isBeingDeleted(Message source, String returnFolder) {
-        return Flags.hasAny(source.flags(), Flags.DELETED)
-                || (DisposalFolders.contains(source.folder(), RulesVersion.V3)
-                        && !source.folder().equals(returnFolder));
     }
 
     void copy(Verb verb) {
@@ -458,16 +454,27 @@ public final class VerbApplier {
 
     void cutOver(Verb verb) {
         Cutover cutover = verb.getCutover();
-        state.setLastUndo(cutover.getUndo());
-        if (RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()) == RulesVersion.V1) {
-            marks.returnFolders
-                    .keySet()
-                    .removeIf(id -> !marks.isUpgraded(
-                            Objects.requireNonNull(state.getMessage(id)).emailId()));
+        RulesVersion cutoverVersion =
+                RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion());
+        List<MessageId> listedIds = cutoverVersion == RulesVersion.V1
+                ? List.copyOf(marks.returnFolders.keySet())
+                : cutover.getDiff().getReturnFolderMessageIdsList().stream()
+                        .map(MessageId::new)
+                        .toList();
+        boolean hasPendingReturns = cutoverVersion.isAtLeast(RulesVersion.V3);
+        if (hasPendingReturns) {
+            marks.pendingReturns.recordCutover(cutover.getUndo());
+            listedIds.forEach(id -> marks.addPendingReturn(marks.pendingReturns, id, state));
         }
-        cutover.getDiff()
-                .getReturnFolderMessageIdsList()
-                .forEach(id -> marks.clearListedReturnFolder(new MessageId(id)));
+        for (MessageId id : listedIds) {
+            if (marks.returnFolders.containsKey(id)
+                    && (hasPendingReturns
+                            || !marks.isUpgraded(
+                                    Objects.requireNonNull(state.getMessage(id)).emailId()))) {
+                marks.returnFolders.remove(id);
+            }
+        }
+        state.setLastUndo(cutover.getUndo());
         marks.clearAtCutover();
         if (cutover.getHasNotice()) {
             state.putMessage(createNotice(position));
@@ -495,13 +502,26 @@ public final class VerbApplier {
             }
             message = protection.decideOpening(message, named);
             if (isRemoved.test(message, named)) {
-                removeMessage(id);
-                recordDeletion(message);
-            } else {
-                state.putMessage(keepFromDeletion(Verbs.isClientVerb(verb) ? message.withClientObserved() : message));
-                listener.onRemovalRefused(id);
+                if (!named.getLastInGroup()
+                        || !PendingReturns.overridesRemoval(marks.pendingReturns.getEntry(id), message.folder())) {
+                    removeMessage(id);
+                    recordDeletion(message);
+                    continue;
+                }
+                message = applyPendingReturn(message);
             }
+            state.putMessage(keepFromDeletion(Verbs.isClientVerb(verb) ? message.withClientObserved() : message));
+            listener.onRemovalRefused(id);
         }
+    }
+
+    /** Does what the shard would have logged instead of the removal, had this timeline been live. */
+    private Message applyPendingReturn(Message message) {
+        String folder = marks.pendingReturns.getEntry(message.id()).getFolder();
+        marks.pendingReturns.clearFolder(message.id());
+        marks.returnFolders.remove(message.id());
+        return message.withFolder(state.hasFolder(folder) ? folder : FolderNames.INBOX)
+                .withFlags(Flags.remove(message.flags(), PendingReturns.CLEARED_FLAGS));
     }
 
     private void removeMessage(MessageId id) {

@@ -30,7 +30,7 @@ final class FastPath {
      */
     boolean matchesLiveOutcome(RecordOutline outline, @Nullable DeliveryOutline delivery) {
         // Layout must follow every live event, and a recorded skip gives its message the reason delete-overridden.
-        if (outline.hasLayoutEvents() || outline.hasSkippedMessage()) {
+        if (outline.hasLayoutEvents() || outline.hasSkippedMessage() || outline.hasPendingReturn()) {
             return false;
         }
         boolean areFoldersAligned = layout.isAligned()
@@ -57,7 +57,8 @@ final class FastPath {
 
     private boolean hasTrackedMessage(RecordOutline outline) {
         for (int index = 0; index < outline.getMessageCount(); index++) {
-            if (divergence.findTracked(outline.getMessageId(index)) != null) {
+            if (divergence.findTracked(outline.getMessageId(index)) != null
+                    || marks.hasPendingReturn(outline.getMessageId(index))) {
                 return true;
             }
         }

@@ -3,7 +3,6 @@ package org.mailrewind.replay;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -14,8 +13,8 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.ReplayMarks;
-import org.mailrewind.model.ReturnFolder;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.VerbApplier;
@@ -97,14 +96,9 @@ public final class MailboxReplay {
         return applier.getMarks().getUntrackedMarkCount();
     }
 
-    /** See {@link ReplayMarks#listReturnFolders}. */
-    public List<ReturnFolder> listReturnFolders() {
-        return applier.getMarks().listReturnFolders(divergence);
-    }
-
-    /** See {@link ReplayMarks#getListedReturnFolders}. */
-    public Map<MessageId, String> getListedReturnFolders() {
-        return applier.getMarks().getListedReturnFolders();
+    /** See {@link ReplayMarks#computePendingReturns}. */
+    public PendingReturns computePendingReturns() {
+        return applier.getMarks().computePendingReturns(divergence);
     }
 
     /** Returns an upper bound of the heap that the keywords of the tracked messages take. */

@@ -109,14 +109,25 @@ public final class RecordOutline {
     }
 
     boolean hasSkippedMessage() {
-        // Only a forwarded verb skips a message live, and none is forwarded before the mailbox's first cutover.
+        return hasNamedMessageField(NamedMessage.SKIPPED_FIELD_NUMBER);
+    }
+
+    boolean hasPendingReturn() {
+        return hasNamedMessageField(NamedMessage.PENDING_RETURN_FIELD_NUMBER);
+    }
+
+    /** Requires that {@code fieldNumber} is never set before the mailbox's first cutover. */
+    private boolean hasNamedMessageField(int fieldNumber) {
         if (lastUndo == 0) {
             return false;
         }
         for (in.offset = verbStart; in.offset < verbEnd; ) {
-            if (in.readField(verbEnd) == Verb.MESSAGES_FIELD_NUMBER
-                    && findNumber(in.valueStart, in.offset, NamedMessage.SKIPPED_FIELD_NUMBER) != 0) {
-                return true;
+            if (in.readField(verbEnd) == Verb.MESSAGES_FIELD_NUMBER) {
+                for (int end = in.enterField(); in.offset < end; ) {
+                    if (in.readField(end) == fieldNumber) {
+                        return true;
+                    }
+                }
             }
         }
         return false;

@@ -92,8 +92,7 @@ final class CutoverDraft {
         }
         source.listTrackedIdCorrections().forEach(new TrackedIdTable(draft)::putRow);
         if (RulesVersion.fromStoredNumber(layoutDiff.getRulesVersion()).isAtLeast(RulesVersion.V3)) {
-            new ReturnFolderTable(draft)
-                    .applyCutover(undo, source.getListedReturnFolders(), source.listReturnFolders());
+            new ReturnFolderTable(draft).applyCutover(undo, source.computePendingReturns());
         }
         CutoverSeal seal = writeLayout(draft, layoutDiff);
         queueLayoutRows(rows.takeWrites());

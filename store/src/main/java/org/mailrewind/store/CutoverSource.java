@@ -1,12 +1,10 @@
 package org.mailrewind.store;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.ReturnFolder;
+import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 
@@ -29,14 +27,9 @@ public interface CutoverSource {
         return List.of();
     }
 
-    /** Returns the return folders of the repaired timeline, at most one per email. */
-    default List<ReturnFolder> listReturnFolders() {
-        return List.of();
-    }
-
-    /** Returns the return folder, or the empty string, that the repaired timeline gives each message of an earlier Cutover's list. */
-    default Map<MessageId, String> getListedReturnFolders() {
-        return Map.of();
+    /** Returns the pending returns that the mailbox has after the cutover. */
+    default PendingReturns computePendingReturns() {
+        return new PendingReturns();
     }
 
     /** Returns null if the message's row must be read. */

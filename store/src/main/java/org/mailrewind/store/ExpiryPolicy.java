@@ -67,7 +67,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.TRACKED_ID ->
                         new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();
-                    case Keys.RETURN_FOLDER -> ReturnFolderTable.isOrphaned(shard.rows, key);
+                    case Keys.RETURN_FOLDER -> ReturnFolderTable.isOrphaned(shard.rows, key, value);
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.

@@ -51,7 +51,7 @@ final class Keys {
     static final char STAGED_RECORD = 'T'; // stage id, kind, page index (in release 0.1.0, message or email id)
     static final char NOTICE = 'U'; // undo; then the section and the index of each page
     static final char LOCAL_DELETION = 'V'; // message id; the value starts with the time from which it expires
-    static final char RETURN_FOLDER = 'W'; // email id
+    static final char RETURN_FOLDER = 'W'; // zero or group id, message id; the value starts with the email id
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     /** Above every tag. */

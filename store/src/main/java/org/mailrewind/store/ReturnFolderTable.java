@@ -5,29 +5,24 @@ import static org.mailrewind.store.kv.Family.STATE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.ReturnFolder;
+import org.mailrewind.model.PendingReturns;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
 /**
- * The emails of one mailbox that were misfiled, and that their user has moved elsewhere without opening them. No verb reads
- * these rows: they only decide which verbs a removal logs. They exist from feature level {@code RELEASE_0_3} on.
+ * The live {@link PendingReturns} of one mailbox by message, with an index by group. A row stays, in the same group, until its
+ * email is reclaimed. The rows exist from feature level {@code RELEASE_0_3} on.
  */
 public final class ReturnFolderTable {
-    /**
-     * One email's row.
-     *
-     * @param undo the undo whose follow-up notice reports the return
-     * @param messageId the message that the undo's Cutover lists, or zero if a forwarded verb wrote the row
-     * @param folder empty while the repairs in force give the message no return folder
-     */
-    public record Row(long undo, long messageId, String folder) {}
+    /** Takes the place of the group id in the key of a message's row. No group has this id. */
+    private static final long MESSAGE_SECTION = 0;
 
     private final Rows rows;
     private final MailboxId mailbox;
@@ -37,67 +32,87 @@ public final class ReturnFolderTable {
         this.mailbox = mailbox.id;
     }
 
-    public @Nullable Row findRow(EmailId emailId) {
-        byte[] value = rows.get(STATE, getKey(emailId));
+    public @Nullable PendingReturn findRow(MessageId id) {
+        byte[] value = rows.get(STATE, getKey(MESSAGE_SECTION, id));
         return value == null ? null : decodeRow(value);
     }
 
-    public void putRow(EmailId emailId, Row row) {
-        rows.put(STATE, getKey(emailId), encodeRow(row));
-    }
-
-    public void deleteRow(EmailId emailId) {
-        if (findRow(emailId) != null) {
-            rows.delete(STATE, getKey(emailId));
+    public void putRow(MessageId id, PendingReturn row) {
+        PendingReturn stored = findRow(id);
+        if (stored == null) {
+            rows.put(STATE, getKey(row.getGroupId(), id), startValue(row).build());
+        }
+        if (!row.equals(stored)) {
+            rows.put(
+                    STATE,
+                    getKey(MESSAGE_SECTION, id),
+                    startValue(row).putRaw(row.toByteArray()).build());
         }
     }
 
-    /**
-     * Writes the rows of the cutover of {@code undo}.
-     *
-     * @param listedFolders see {@link CutoverSource#getListedReturnFolders}
-     * @param returnFolders at most one per email
-     */
-    void applyCutover(long undo, Map<MessageId, String> listedFolders, List<ReturnFolder> returnFolders) {
-        if (!listedFolders.isEmpty()) {
-            List<Map.Entry<byte[], Row>> changedRows = new ArrayList<>();
-            try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER))) {
+    /** Returns the group's message ids, including those of removed messages. */
+    public List<MessageId> listGroup(long groupId) {
+        List<MessageId> ids = new ArrayList<>();
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, groupId))) {
+            while (cursor.next()) {
+                ids.add(decodeMessageId(cursor.getKey()));
+            }
+        }
+        return ids;
+    }
+
+    /** Gives the rows the folders of {@code repaired}, at the cutover of {@code undo}. */
+    void applyCutover(long undo, PendingReturns repaired) {
+        Map<MessageId, PendingReturn> entries = new TreeMap<>(repaired.getEntries());
+        if (repaired.hasReplayedCutover()) {
+            try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, MESSAGE_SECTION))) {
                 while (cursor.next()) {
-                    Row row = decodeRow(cursor.getValue());
-                    String folder = row.messageId() == 0 ? null : listedFolders.get(new MessageId(row.messageId()));
-                    if (folder != null && !folder.equals(row.folder())) {
-                        changedRows.add(Map.entry(cursor.getKey(), new Row(row.undo(), row.messageId(), folder)));
+                    PendingReturn row = decodeRow(cursor.getValue());
+                    if (repaired.isRecomputed(row)) {
+                        entries.putIfAbsent(
+                                decodeMessageId(cursor.getKey()),
+                                row.toBuilder().clearFolder().build());
                     }
                 }
             }
-            changedRows.forEach(entry -> rows.put(STATE, entry.getKey(), encodeRow(entry.getValue())));
         }
-        for (ReturnFolder added : returnFolders) {
-            putRow(added.emailId(), new Row(undo, added.messageId().value(), added.folder()));
-        }
+        entries.forEach((id, entry) -> {
+            PendingReturn stored = findRow(id);
+            if (stored == null || !stored.getFolder().equals(entry.getFolder())) {
+                PendingReturn row = stored == null ? entry : stored;
+                putRow(
+                        id,
+                        row.toBuilder()
+                                .setFolder(entry.getFolder())
+                                .setUndo(undo)
+                                .build());
+            }
+        });
     }
 
-    /** Returns whether the row at {@code key} has outlived its email. */
-    static boolean isOrphaned(Rows rows, byte[] key) {
-        byte[] emailKey = key.clone();
-        emailKey[Long.BYTES] = Keys.EMAIL;
-        return rows.get(STATE, emailKey) == null;
+    /** Returns whether the row or index entry has outlived its email. */
+    static boolean isOrphaned(Rows rows, byte[] key, byte[] value) {
+        MailboxId mailbox = new MailboxId(new Decoder(key).readFixed());
+        return rows.get(STATE, Keys.of(mailbox, Keys.EMAIL, new Decoder(value).readVarint())) == null;
     }
 
-    private static byte[] encodeRow(Row row) {
-        return new Encoder()
-                .putVarint(row.undo())
-                .putVarint(row.messageId())
-                .putString(row.folder())
-                .build();
+    private static Encoder startValue(PendingReturn row) {
+        return new Encoder().putVarint(row.getEmailId());
     }
 
-    private static Row decodeRow(byte[] value) {
+    private static PendingReturn decodeRow(byte[] value) {
         Decoder in = new Decoder(value);
-        return new Row(in.readVarint(), in.readVarint(), in.readString());
+        in.readVarint();
+        return in.readMessage(PendingReturn.parser());
     }
 
-    private byte[] getKey(EmailId emailId) {
-        return Keys.of(mailbox, Keys.RETURN_FOLDER, emailId.value());
+    private static MessageId decodeMessageId(byte[] key) {
+        Decoder in = Keys.decode(key);
+        in.readOrdered();
+        return new MessageId(in.readOrdered());
+    }
+
+    private byte[] getKey(long section, MessageId id) {
+        return Keys.of(mailbox, Keys.RETURN_FOLDER, section, id.value());
     }
 }

@@ -18,12 +18,14 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
@@ -34,7 +36,6 @@ import org.mailrewind.store.FollowUpTable;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.NoticeRecords;
 import org.mailrewind.store.PendingTask;
-import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
@@ -74,12 +75,12 @@ public final class FollowUps {
 
     /** Lists the messages that went to their return folders instead of being removed by {@code removal}. */
     static void reportReturned(
-            ShardWriter shard, MailboxWriter mailbox, Verb removal, Map<MessageId, ReturnFolderTable.Row> returned) {
+            ShardWriter shard, MailboxWriter mailbox, Verb removal, Map<MessageId, PendingReturn> returned) {
         Set<Long> undos = new TreeSet<>();
         returned.forEach((id, row) -> {
             Message kept = Objects.requireNonNull(mailbox.getMessage(id));
-            mailbox.getFollowUps(row.undo()).addRecord(Diffs.describeSkipped(removal, kept), shard.getTimeMs());
-            undos.add(row.undo());
+            mailbox.getFollowUps(row.getUndo()).addRecord(Diffs.describeSkipped(removal, kept), shard.getTimeMs());
+            undos.add(row.getUndo());
         });
         fileShortNotices(shard, mailbox, undos);
     }
@@ -119,7 +120,13 @@ public final class FollowUps {
                 Objects.requireNonNull(shard.findAccount(mailbox.getId())).address());
         FollowUpTable followUps = mailbox.getFollowUps(undo);
         if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            NoticePage records = NoticeRecords.read(mailbox.getEmails(), followUps.listRecords(), List.of(), _ -> {});
+            // A record can outlive its email, which the user has then deleted and an earlier notice has listed.
+            boolean omitsReclaimed = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+            List<ChangeRecord> changes = followUps.listRecords().stream()
+                    .filter(change ->
+                            !omitsReclaimed || mailbox.getEmails().find(new EmailId(change.getEmailId())) != null)
+                    .toList();
+            NoticePage records = NoticeRecords.read(mailbox.getEmails(), changes, List.of(), _ -> {});
             NoticeRoot root = NoticeSummary.of(records)
                     .buildRoot(NoticeRoot.newBuilder()
                             .setUndo(undo)

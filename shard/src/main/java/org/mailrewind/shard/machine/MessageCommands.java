@@ -148,12 +148,6 @@ final class MessageCommands {
         List<Selected> remaining = named;
         if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             setFlags.setBodyFetched(request.getBodyFetched() && named.size() == 1 && !setFlags.getSplit());
-            if (setFlags.getBodyFetched()
-                    && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
-                    && Flags.hasAny(request.getFlags(), Flags.SEEN)
-                    && !Flags.hasAny(request.getFlags(), Flags.DELETED)) {
-                new ReturnFolders(log).recordOpening(named.getFirst().message().emailId());
-            }
             if (request.getKeepNoticeKeyword() && named.stream().anyMatch(Selected::isNotice)) {
                 setFlags.setSplit(setFlags.getSplit() || named.size() > 1);
                 SetFlags.Builder withKeyword = setFlags.clone().setFlags(Flags.add(request.getFlags(), NOTICE_FLAGS));
@@ -224,7 +218,6 @@ final class MessageCommands {
             chargeQuota(request, page);
         }
         if (!page.messages().isEmpty()) {
-            new ReturnFolders(log).recordTransfer(page.messages(), destination.getName());
             Verb.Builder verb = Verb.newBuilder().setCopy(Copy.newBuilder().setDestination(destination.getName()));
             long position = log.apply(verb, page.messages()).getPosition();
             for (int ordinal = 0; ordinal < page.messages().size(); ordinal++) {
@@ -274,7 +267,6 @@ final class MessageCommands {
     MailboxResponse move(Page page, long sourceId, Folder destination) {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         if (!page.messages().isEmpty()) {
-            new ReturnFolders(log).recordTransfer(page.messages(), destination.getName());
             log.apply(
                     Verb.newBuilder().setMove(Move.newBuilder().setDestination(destination.getName())),
                     page.messages());
@@ -300,10 +292,8 @@ final class MessageCommands {
     int purge(PurgeMessages command) {
         Page page = Selector.selectPresent(
                 mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()), KeywordLimit.NONE);
-        if (!page.messages().isEmpty()) {
-            log.apply(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
-        }
-        return page.messages().size();
+        return new ReturnFolders(log)
+                .applyRemoval(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
     }
 
     /** Returns null for a follow-up notice that the verb both named and, by skipping another message, replaced. */

@@ -2,120 +2,110 @@ package org.mailrewind.shard.machine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import org.mailrewind.model.DisposalFolders;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.model.Flags;
+import java.util.stream.Collectors;
 import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.InteractionFlags;
-import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.Move;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ReturnFolderTable;
-import org.mailrewind.store.UidRedirect;
 
 /**
  * Keeps misfiled, unopened mail from being lost after the cutover, in a folder that serves as a trash under any name.
  * The return is logged as ordinary verbs, so it holds on every timeline.
  */
 final class ReturnFolders {
+    /** A selected message that has a row. */
+    private record Candidate(MessageId id, PendingReturn row, boolean mayReturn) {}
+
     private final VerbLog log;
     private final MailboxWriter mailbox;
-    private final ReturnFolderTable table;
 
     ReturnFolders(VerbLog log) {
         this.log = log;
         this.mailbox = log.mailbox();
-        this.table = new ReturnFolderTable(mailbox);
-    }
-
-    void recordOpening(EmailId emailId) {
-        if (mayHaveRows()) {
-            table.deleteRow(emailId);
-        }
-    }
-
-    /** Must precede the Move or Copy of {@code selection}. A forwarded one takes mail out of its repaired folder. */
-    void recordTransfer(List<Selected> selection, String destination) {
-        if (!mayHaveRows() || !mayServeAsTrash(destination)) {
-            return;
-        }
-        for (Selected selected : selection) {
-            UidRedirect redirect = selected.redirect();
-            if (redirect == null || selected.observedFolder().equals(FolderNames.INBOX)) {
-                continue;
-            }
-            Message message = mailbox.toMessage(selected.message());
-            if (!message.folder().equals(selected.observedFolder())
-                    && !message.folder().equals(destination)
-                    && !FolderNames.isJunkOrTrash(message.folder())
-                    && InteractionFlags.isUnread(message, mailbox.getLastUndo())) {
-                table.putRow(message.emailId(), new ReturnFolderTable.Row(redirect.undo(), 0, message.folder()));
-            }
-        }
     }
 
     /**
-     * Applies {@code removal} to {@code selection}, apart from the last message of each email that has a return folder.
+     * Applies {@code removal} to {@code selection}, apart from the last message of each group if it has a return folder.
      * Those go there unread, and the follow-up notice lists them.
+     *
+     * @return the number of removed messages
      */
-    void applyRemoval(Verb.Builder removal, List<Selected> selection) {
-        Map<MessageId, ReturnFolderTable.Row> returning = mayHaveRows() ? findReturning(selection) : Map.of();
-        List<Selected> removed = selection;
-        if (!returning.isEmpty()) {
-            returnMessages(returning);
-            removed = selection.stream()
-                    .filter(selected ->
-                            !returning.containsKey(selected.message().id()))
-                    .toList();
-        }
-        if (!removed.isEmpty() || removal.hasDeleteFolder()) {
-            log.apply(removal, removed);
-        }
-        FollowUps.reportReturned(log.shard(), mailbox, removal.build(), returning);
-    }
-
-    private Map<MessageId, ReturnFolderTable.Row> findReturning(List<Selected> selection) {
-        Map<MessageId, ReturnFolderTable.Row> returning = new TreeMap<>();
-        Map<EmailId, Integer> removedCounts = new HashMap<>();
-        for (Selected selected : selection) {
-            Message message = mailbox.toMessage(selected.message());
-            int removedCount = removedCounts.merge(message.emailId(), 1, Integer::sum);
-            ReturnFolderTable.Row row = mayServeAsTrash(message.folder()) ? table.findRow(message.emailId()) : null;
-            if (row != null
-                    && !row.folder().isEmpty()
-                    && !row.folder().equals(message.folder())
-                    && removedCount
-                            == mailbox.getEmails()
-                                    .get(message.emailId())
-                                    .usage()
-                                    .messageCount()) {
-                returning.put(message.id(), row);
+    int applyRemoval(Verb.Builder removal, List<Selected> selection) {
+        Map<MessageId, PendingReturn> returning = new TreeMap<>();
+        Set<MessageId> lastIds = new HashSet<>();
+        for (Candidate last : listLastInGroups(selection)) {
+            lastIds.add(last.id());
+            if (last.mayReturn()) {
+                returning.put(last.id(), last.row());
             }
         }
-        return returning;
+        if (!returning.isEmpty()) {
+            returnMessages(returning);
+        }
+        List<Selected> removed = selection.stream()
+                .filter(selected -> !returning.containsKey(selected.message().id()))
+                .toList();
+        if (!removed.isEmpty() || removal.hasDeleteFolder()) {
+            log.apply(removal, removed, lastIds);
+        }
+        FollowUps.reportReturned(log.shard(), mailbox, removal.build(), returning);
+        return removed.size();
     }
 
-    private void returnMessages(Map<MessageId, ReturnFolderTable.Row> returning) {
-        List<Selected> selection =
-                returning.keySet().stream().map(this::selectMessage).toList();
+    /** Returns one message of each group that has none left without {@code selection}, other than those being deleted. */
+    private List<Candidate> listLastInGroups(List<Selected> selection) {
+        Map<Long, Candidate> candidatesByGroup = new HashMap<>();
+        for (Selected selected : selection) {
+            PendingReturn row = log.findPendingReturn(selected.message().id());
+            if (row != null) {
+                String folder = mailbox.toMessage(selected.message()).folder();
+                candidatesByGroup.merge(
+                        row.getGroupId(),
+                        new Candidate(selected.message().id(), row, PendingReturns.overridesRemoval(row, folder)),
+                        (earlier, later) -> earlier.mayReturn() && !later.mayReturn() ? earlier : later);
+            }
+        }
+        if (candidatesByGroup.isEmpty()) {
+            return List.of();
+        }
+        Set<MessageId> selectedIds =
+                selection.stream().map(selected -> selected.message().id()).collect(Collectors.toSet());
+        return candidatesByGroup.values().stream()
+                .filter(candidate -> !hasRemainingCopy(candidate.row(), selectedIds))
+                .toList();
+    }
+
+    private boolean hasRemainingCopy(PendingReturn row, Set<MessageId> removedIds) {
+        return new ReturnFolderTable(mailbox)
+                .listGroup(row.getGroupId()).stream()
+                        .filter(id -> !removedIds.contains(id))
+                        .map(mailbox::getMessage)
+                        .anyMatch(copy -> copy != null && !PendingReturns.isBeingDeleted(copy, row.getFolder()));
+    }
+
+    private void returnMessages(Map<MessageId, PendingReturn> returning) {
         SetFlags.Builder reset = SetFlags.newBuilder()
                 .setOperation(FlagOperation.FLAG_OPERATION_REMOVE)
-                .setFlags(Flags.of(Flags.DELETED | Flags.SEEN));
-        log.apply(Verb.newBuilder().setSetFlags(reset), selection);
-        selection.forEach(selected -> table.deleteRow(selected.message().emailId()));
+                .setFlags(PendingReturns.CLEARED_FLAGS);
+        log.apply(
+                Verb.newBuilder().setSetFlags(reset),
+                returning.keySet().stream().map(this::selectMessage).toList());
         Map<String, List<Selected>> selectionsByFolder = new TreeMap<>();
         returning.forEach((id, row) -> selectionsByFolder
                 .computeIfAbsent(
-                        mailbox.getFolders().find(row.folder()) == null ? FolderNames.INBOX : row.folder(),
+                        mailbox.hasFolder(row.getFolder()) ? row.getFolder() : FolderNames.INBOX,
                         _ -> new ArrayList<>())
                 .add(selectMessage(id)));
         selectionsByFolder.forEach((folder, messages) ->
@@ -125,14 +115,5 @@ final class ReturnFolders {
     private Selected selectMessage(MessageId id) {
         var message = Objects.requireNonNull(mailbox.findMessage(id));
         return new Selected(message, null, mailbox.toMessage(message).folder());
-    }
-
-    private boolean mayHaveRows() {
-        return mailbox.getLastUndo() != 0 && log.isAtLevel3();
-    }
-
-    /** A permanent folder has another purpose, and a move to a disposal folder was itself the deletion. */
-    private static boolean mayServeAsTrash(String folder) {
-        return !FolderNames.isPermanent(folder) && !DisposalFolders.contains(folder, RulesVersion.V3);
     }
 }

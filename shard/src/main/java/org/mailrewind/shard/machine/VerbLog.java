@@ -4,12 +4,17 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.store.MailboxWriter;
+import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardWriter;
 
 /** Logs the verbs of one command in one mailbox, with their origin. */
@@ -29,6 +34,12 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
 
     /** Applies a verb to selected messages, and tells the user of the forwarded ones that rule 6 skipped. */
     HistoryRecord apply(Verb.Builder verb, List<Selected> selection) {
+        return apply(verb, selection, Set.of());
+    }
+
+    /** @param lastInGroupIds the messages for which a removal records {@code last_in_group} */
+    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Set<MessageId> lastInGroupIds) {
+        boolean hasPendingReturns = false;
         Set<MessageId> forwardedIds = new HashSet<>();
         for (Selected selected : selection) {
             NamedMessage named = mailbox.nameMessage(selected.message());
@@ -41,13 +52,39 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }
+            PendingReturn entry = findPendingReturn(selected.message().id());
+            if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {
+                // A forwarded transfer can give the message a return folder, on this timeline or on a later one.
+                entry = PendingReturn.newBuilder()
+                        .setEmailId(named.getEmailId())
+                        .setGroupId(named.getEmailId())
+                        .build();
+            }
+            if (entry != null) {
+                hasPendingReturns = true;
+                named = named.toBuilder()
+                        .setPendingReturn(entry)
+                        .setLastInGroup(
+                                lastInGroupIds.contains(selected.message().id()))
+                        .build();
+            }
             verb.addMessages(named);
+        }
+        if (hasPendingReturns) {
+            PendingReturns pendingReturns = new PendingReturns();
+            pendingReturns.applyVerb(mailbox.getNextEmailId().value(), verb.build(), mailbox);
+            new TreeMap<>(pendingReturns.getEntries()).forEach(new ReturnFolderTable(mailbox)::putRow);
         }
         HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
         if (!forwardedIds.isEmpty()) {
             FollowUps.reportSkipped(shard, mailbox, record.getVerb(), selection);
         }
         return record;
+    }
+
+    @Nullable
+    PendingReturn findPendingReturn(MessageId id) {
+        return mailbox.getLastUndo() != 0 && isAtLevel3() ? new ReturnFolderTable(mailbox).findRow(id) : null;
     }
 
     private HistoryRecord.Builder startRecord(Verb.Builder verb) {

@@ -13,17 +13,20 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 
 /** Misfiled, unopened mail in a folder that serves as a trash under an unknown name, after the cutover. */
 class ReturnFoldersTest extends UndoFixture {
     private static final String TRASH = "Old stuff";
+    private static final String MESSAGE_ID_FIELD = "Message-ID: <invoice@example.org>";
+    private static final String OTHER_CLIENT = "192.0.2.99";
 
     @BeforeEach
     void deliverMisfiledEmail() {
         call(Requests.createFolder(TRASH));
         activateFilter("fileinto \"Junk\";");
-        deliverEmail("invoice");
+        deliverEmail("invoice", MESSAGE_ID_FIELD);
     }
 
     /** The larger count needs a staged cutover. */
@@ -72,15 +75,15 @@ class ReturnFoldersTest extends UndoFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"open", "move to Trash", "revert"})
+    @ValueSource(strings = {"open", "move to Trash", "revert", "move through INBOX"})
     void removalTakesEffectAfter(String step) {
         call(Requests.move(selectAll("Junk"), TRASH));
         runUndo(createFilterRepair("keep;"));
         switch (step) {
-            case "open" -> {
-                MailboxRequest.Builder request = Requests.addFlags(selectAll(TRASH), "\\Seen");
-                request.getStoreFlagsBuilder().setBodyFetched(true);
-                call(request);
+            case "open" -> call(createOpening());
+            case "move through INBOX" -> {
+                call(Requests.move(selectAll(TRASH), "INBOX"));
+                call(Requests.move(selectAll("INBOX"), TRASH));
             }
             case "revert" -> runUndo(Repair.newBuilder().addRevertedUndos(1));
             default -> call(Requests.move(selectAll(TRASH), "Trash"));
@@ -103,6 +106,81 @@ class ReturnFoldersTest extends UndoFixture {
         emptyFolder(TRASH);
 
         assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void sourceThatAwaitsItsExpungeIsNoRemainingCopy() {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
+        runUndo(createFilterRepair("keep;"));
+
+        emptyFolder(TRASH);
+        call(Requests.expunge(selectAll("INBOX")));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redoRestoresMailRemovedAfterTheRevert(boolean revertsRevert) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        emptyFolder(TRASH);
+
+        runUndo(revertsRevert ? Repair.newBuilder().addRevertedUndos(2) : createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledOpeningKeepsTheReturnFolder(boolean isRemovedBeforeCancellation) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        directive.setRewindPoint(createSnapshot());
+        call(createOpening().setClientAddress(OTHER_CLIENT));
+        if (isRemovedBeforeCancellation) {
+            emptyFolder(TRASH);
+        }
+
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void moveByAppendPassesOnTheReturnFolder() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.fetch(getFolderId(TRASH), UidSet.of(1), ShownLevel.SHOWN_LEVEL_BODY));
+        MailboxRequest.Builder append = Requests.append("Archive", "invoice");
+        append.getAppendBuilder().setContent(createContent("invoice", MESSAGE_ID_FIELD));
+        call(append);
+
+        emptyFolder(TRASH);
+        assertThat(listMessages()).containsExactly("Archive: invoice");
+
+        emptyFolder("Archive");
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void revertEndsTheReturnFolderOfAForwardedMove() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(Requests.select(getFolderId("Junk"), UidSet.of(1)), TRASH));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    private MailboxRequest.Builder createOpening() {
+        MailboxRequest.Builder request = Requests.addFlags(selectAll(TRASH), "\\Seen");
+        request.getStoreFlagsBuilder().setBodyFetched(true);
+        return request;
     }
 
     private void emptyFolder(String name) {

@@ -428,7 +428,6 @@ final class MailboxActions {
             if (verb instanceof Verb.Expunge) {
                 logRemoval(verb, named);
             } else if (!messages.isEmpty()) {
-                recordForwardedTransfers(verb, messages);
                 List<Resolved> deletions = new ArrayList<>();
                 for (Resolved message : addsGuardedDeletion(verb) ? messages : List.<Resolved>of()) {
                     if (message.forwardingUndo() != 0) {
@@ -460,26 +459,20 @@ final class MailboxActions {
         }
     }
 
-    private void recordForwardedTransfers(Verb verb, List<Resolved> messages) {
-        String destination = switch (verb) {
-            case Verb.Move(String folder) -> folder;
-            case Verb.Copy(String folder) -> folder;
-            default -> null;
-        };
-        messages.stream()
-                .filter(message -> destination != null && message.forwardingUndo() != 0)
-                .forEach(message ->
-                        model.recordForwardedTransfer(message.named(), destination, message.forwardingUndo()));
+    /** Mirrors the operator's purge of {@code folder} in the model. */
+    void logPurge(long operationId, String folder) {
+        mailbox.runStep(() -> mailbox.compareAfter(() -> {
+            if (!model.isDeleted() && model.hasFolder(folder)) {
+                checkReturned(model.logRemoval(null, operationId, new Verb.Purge(), nameAll(folder)));
+            }
+        }));
     }
 
     private void logRemoval(Verb verb, List<Named> messages) {
-        Map<MessageKey, PendingReturns.Return> returned = model.returnMessages(client, messages);
-        List<Named> removed = messages.stream()
-                .filter(message -> !returned.containsKey(message.key()))
-                .toList();
-        if (!removed.isEmpty() || verb instanceof Verb.DeleteFolder) {
-            model.logClientVerb(client, verb, removed);
-        }
+        checkReturned(model.logRemoval(client, 0, verb, messages));
+    }
+
+    private void checkReturned(Map<MessageKey, PendingReturns.Return> returned) {
         Set<Long> undos = new TreeSet<>();
         returned.forEach((key, kept) -> {
             mailbox.forwards.remove(key);

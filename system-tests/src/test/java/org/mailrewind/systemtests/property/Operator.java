@@ -25,7 +25,6 @@ import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
 import org.mailrewind.systemtests.reference.Change;
-import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.Repair;
 import org.mailrewind.systemtests.reference.Verb;
@@ -89,7 +88,7 @@ final class Operator {
         points.add(new KnownPoint(point, shard.getPosition()));
     }
 
-    void purgeFolder(String folder, Collection<MailboxUnderTest> allMailboxes) {
+    void purgeFolder(String folder, Collection<MailboxActions> allMailboxes) {
         long operationId = beginOperation();
         var request = ControlRequest.newBuilder()
                 .setPurge(PurgeRequest.newBuilder()
@@ -99,16 +98,7 @@ final class Operator {
         do {
             request.setPage(shard.call(request).getNextPage());
         } while (!request.getPage().isEmpty());
-        for (MailboxUnderTest mailbox : allMailboxes) {
-            List<Named> messages = mailbox.model.listFolder(folder).stream()
-                    .map(mailbox.model::nameMessage)
-                    .toList();
-            mailbox.runStep(() -> mailbox.compareAfter(() -> {
-                if (!messages.isEmpty() && !mailbox.model.isDeleted()) {
-                    mailbox.model.logOperatorVerb(operationId, new Verb.Purge(), messages);
-                }
-            }));
-        }
+        allMailboxes.forEach(actions -> actions.logPurge(operationId, folder));
     }
 
     void deleteMailbox(MailboxUnderTest mailbox) {

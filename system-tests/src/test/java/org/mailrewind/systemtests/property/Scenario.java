@@ -128,7 +128,7 @@ final class Scenario {
         if (choices.withPercent(20)) {
             operator.purgeFolder(
                     choices.pickFolder(),
-                    users.stream().map(user -> user.mailbox).toList());
+                    users.stream().map(user -> user.actions).toList());
         }
         MailboxUnderTest mailbox = choices.pickOne(users).mailbox;
         if (choices.withPercent(30) && !mailbox.model.isDeleted()) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param client the IP address, for a client verb only
  * @param operationId nonzero for an operator's verb
  * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
+ * @param lastInGroups for a removal, the messages that were the last of their groups live
  */
 public record Entry(
         long position,
@@ -18,7 +19,8 @@ public record Entry(
         long operationId,
         Verb verb,
         List<Named> messages,
-        Set<MessageKey> skipped) {
+        Set<MessageKey> skipped,
+        Set<MessageKey> lastInGroups) {
 
     /**
      * A verb's reference to a message.

@@ -40,7 +40,6 @@ public final class ReferenceMailbox {
     private final Map<Long, Integer> maxTargetCounts = new HashMap<>();
     private final Map<Long, MessageKey> followUpNotices = new HashMap<>();
     private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
-    private final PendingReturns pendingReturns = new PendingReturns();
     private Timeline live;
     private boolean overQuota;
     private int rulesVersion = 3;
@@ -190,40 +189,43 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
-        if (verb instanceof Verb.SetFlags setFlags
-                && setFlags.bodyFetched()
-                && setFlags.operation() != Verb.FlagOperation.REMOVE
-                && setFlags.flags().contains(Placement.SEEN)
-                && !setFlags.flags().contains(Placement.DELETED)) {
-            pendingReturns.removeEmail(messages.getFirst().emailId());
-        }
         return applyLive(entry);
     }
 
-    /** Must precede the Move or Copy that names {@code message} by a UID that {@code undo} retired. */
-    public void recordForwardedTransfer(Named message, String destination, long undo) {
-        if (rulesVersion >= 3) {
-            pendingReturns.recordForwardedTransfer(live, message, destination, undo);
-        }
-    }
-
-    /** Logs the verbs that take those of {@code removed} to their return folders which must go there, and returns them. */
-    public Map<MessageKey, PendingReturns.Return> returnMessages(String client, List<Named> removed) {
-        Map<MessageKey, PendingReturns.Return> returning = pendingReturns.findReturning(live, removed);
+    /**
+     * Logs a removal by {@code client} or by operation {@code operationId}, after the verbs that return some of
+     * {@code messages} instead. Returns those.
+     */
+    public Map<MessageKey, PendingReturns.Return> logRemoval(
+            @Nullable String client, long operationId, Verb verb, List<Named> messages) {
+        PendingReturns pendingReturns = live.pendingReturns;
+        Set<MessageKey> lastInGroups = pendingReturns.findLastInGroups(
+                messages.stream().map(Named::key).toList());
+        Map<MessageKey, PendingReturns.Return> returning = new TreeMap<>();
+        lastInGroups.stream()
+                .filter(pendingReturns::mayReturn)
+                .forEach(key -> returning.put(key, pendingReturns.returns.get(key)));
         if (!returning.isEmpty()) {
-            logClientVerb(
+            applyLive(addEntry(
                     client,
+                    operationId,
                     new Verb.SetFlags(Verb.FlagOperation.REMOVE, Set.of(Placement.SEEN, Placement.DELETED), false),
-                    returning.keySet().stream().map(this::nameMessage).toList());
+                    returning.keySet().stream().map(this::nameMessage).toList()));
         }
         Map<String, List<Named>> messagesByFolder = new TreeMap<>();
-        returning.forEach((key, kept) -> {
-            pendingReturns.removeEmail(live.messages.get(key).emailId());
-            messagesByFolder
-                    .computeIfAbsent(hasFolder(kept.folder()) ? kept.folder() : "INBOX", _ -> new ArrayList<>())
-                    .add(nameMessage(key));
-        });
-        messagesByFolder.forEach((folder, messages) -> logClientVerb(client, new Verb.Move(folder), messages));
+        returning.forEach((key, pending) -> messagesByFolder
+                .computeIfAbsent(hasFolder(pending.folder()) ? pending.folder() : "INBOX", _ -> new ArrayList<>())
+                .add(nameMessage(key)));
+        messagesByFolder.forEach(
+                (folder, moved) -> applyLive(addEntry(client, operationId, new Verb.Move(folder), moved)));
+        List<Named> removed = messages.stream()
+                .filter(message -> !returning.containsKey(message.key()))
+                .toList();
+        if (!removed.isEmpty() || verb instanceof Verb.DeleteFolder) {
+            Entry entry = addEntry(client, operationId, verb, removed);
+            entry.lastInGroups().addAll(lastInGroups);
+            applyLive(entry);
+        }
         return returning;
     }
 
@@ -286,9 +288,7 @@ public final class ReferenceMailbox {
                 position.equals(live.trackingPositionsByThread.get(thread))
                         ? live.correctingUndosByThread.getOrDefault(thread, 0L)
                         : repair.undo()));
-        if (rulesVersion >= 3 && !disabledRules.contains(Rule.RETURN_AFTER_CUTOVER)) {
-            pendingReturns.applyCutover(repair.undo(), repaired);
-        }
+        PendingReturns previousReturns = live.pendingReturns;
         repaired.upgradedEmails.clear();
         live = repaired;
         var cutover = new Verb.Cutover(
@@ -302,6 +302,7 @@ public final class ReferenceMailbox {
                         .collect(Collectors.toMap(
                                 Map.Entry::getKey, change -> change.getValue().to())));
         Entry entry = applyLive(addEntry(null, 0, cutover, List.of()));
+        live.pendingReturns.replaceLive(previousReturns, repair.undo());
         if (!disabledRules.contains(Rule.RULE_12_VERSIONS)) {
             lastCutoverPositions.put(rulesVersion, entry.position());
         }
@@ -317,7 +318,15 @@ public final class ReferenceMailbox {
 
     private Entry addEntry(@Nullable String client, long operationId, Verb verb, List<Named> messages) {
         Entry.Stamp stamp = stampSource.apply(verb);
-        history.add(new Entry(stamp.position(), stamp.timeMs(), client, operationId, verb, messages, new TreeSet<>()));
+        history.add(new Entry(
+                stamp.position(),
+                stamp.timeMs(),
+                client,
+                operationId,
+                verb,
+                messages,
+                new TreeSet<>(),
+                new TreeSet<>()));
         return history.getLast();
     }
 

@@ -48,9 +48,9 @@ final class Timeline {
 
     final Map<MessageKey, String> returnFolders = new HashMap<>();
 
-    /** The return folder, or null, that each message had when a Cutover last listed it. */
-    final Map<MessageKey, String> listedReturnFolders = new HashMap<>();
+    final PendingReturns pendingReturns = new PendingReturns(this);
 
+    long lastUndo;
     boolean deleted;
 
     /** The version under which the next verb applies. */
@@ -172,6 +172,7 @@ final class Timeline {
     Set<MessageKey> applyVerb(Entry entry) {
         List<Named> named = entry.messages();
         Set<MessageKey> skipped = new TreeSet<>();
+        pendingReturns.applyVerb(entry);
         named.forEach(message -> spares.remove(message.key()));
         namedSecondMessages.clear();
         for (Named message : named) {
@@ -261,6 +262,13 @@ final class Timeline {
     }
 
     private void cutOver(long position, Verb.Cutover cutover) {
+        lastUndo = cutover.undo();
+        if (cutover.rulesVersion() >= 3 && isEnabled(Rule.RETURN_AFTER_CUTOVER)) {
+            cutover.returningMessages().stream()
+                    .sorted()
+                    .filter(returnFolders::containsKey)
+                    .forEach(this::addPendingReturn);
+        }
         if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
             listExpiringMarks().forEach(Set::clear);
         }
@@ -271,7 +279,12 @@ final class Timeline {
                     .keySet()
                     .removeIf(key -> !upgradedEmails.contains(messages.get(key).emailId()));
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
-            cutover.returningMessages().forEach(key -> listedReturnFolders.put(key, returnFolders.remove(key)));
+            returnFolders
+                    .keySet()
+                    .removeIf(key -> cutover.returningMessages().contains(key)
+                            && (cutover.rulesVersion() >= 3
+                                    || !upgradedEmails.contains(
+                                            messages.get(key).emailId())));
         }
         spares.removeAll(cutover.liveMessages());
         copySources
@@ -285,6 +298,42 @@ final class Timeline {
         if (cutover.hasNotice()) {
             addNotice(position);
         }
+    }
+
+    private void addPendingReturn(MessageKey listedKey) {
+        var pending = new PendingReturns.Return(lastUndo, returnFolders.get(listedKey));
+        List<MessageKey> group = Stream.iterate(listedKey, Objects::nonNull, copySources::get)
+                .filter(messages::containsKey)
+                .toList();
+        long groupId = group.stream()
+                .map(pendingReturns.groupIds::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(messages.get(group.getLast()).emailId());
+        pendingReturns.returns.put(listedKey, pending);
+        for (MessageKey key : group) {
+            pendingReturns.groupIds.putIfAbsent(key, groupId);
+            if (!openedWhileDisplaced.contains(key)
+                    && !endsReturnFolder(pending.folder(), messages.get(key).folder())) {
+                pendingReturns.returns.putIfAbsent(key, pending);
+            }
+        }
+    }
+
+    /** Returns whether the pending return of {@code key} has overridden its removal by {@code entry}. */
+    private boolean applyPendingReturn(Entry entry, MessageKey key) {
+        if (!entry.lastInGroups().contains(key)
+                || !pendingReturns.mayReturn(key)
+                || !isEnabled(Rule.RETURN_IN_REPLAY)) {
+            return false;
+        }
+        String folder = pendingReturns.returns.remove(key).folder();
+        returnFolders.remove(key);
+        moveMessage(key, folders.contains(folder) ? folder : INBOX);
+        removeFlag(key, SEEN);
+        removeFlag(key, DELETED);
+        keepMessage(entry, key);
+        return true;
     }
 
     /** Rule 2, after each Cutover that an undo of version 3 replays. */
@@ -568,9 +617,16 @@ final class Timeline {
 
     /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
     private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+        boolean isSkipped = skipIfProtected(entry, message, skipped);
+        if (!isSkipped) {
+            deletedEmails.add(message.emailId());
+        }
+        return isSkipped;
+    }
+
+    private boolean skipIfProtected(Entry entry, Named message, Set<MessageKey> skipped) {
         passProtectionToSource(message.key());
         if (!isProtected(message) && !(entry.skipped().contains(message.key()) && isEnabled(Rule.RECORDED_SKIPS))) {
-            deletedEmails.add(message.emailId());
             return false;
         }
         skipped.add(message.key());
@@ -626,8 +682,8 @@ final class Timeline {
     private void deleteFolder(Entry entry, String name, Set<MessageKey> skipped) {
         for (Named message : listExisting(entry)) {
             decideOpening(entry, message);
-            if (!skipDeletion(entry, message, skipped)) {
-                removeMessage(message.key());
+            if (!skipIfProtected(entry, message, skipped)) {
+                removeOrKeep(entry, message, true);
             }
         }
         reinstateSurplus(entry);
@@ -643,11 +699,11 @@ final class Timeline {
     }
 
     private void removeOrKeep(Entry entry, Named message, boolean remove) {
-        if (remove) {
+        if (!remove) {
+            keepMessage(entry, message.key());
+        } else if (!applyPendingReturn(entry, message.key())) {
             removeMessage(message.key());
             deletedEmails.add(message.emailId());
-        } else {
-            keepMessage(entry, message.key());
         }
     }
 

@@ -1,13 +1,11 @@
 package org.mailrewind.shard.undo.worker;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.ReturnFolder;
+import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.CutoverSource;
@@ -44,13 +42,8 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     }
 
     @Override
-    public List<ReturnFolder> listReturnFolders() {
-        return replayer.getReplay().listReturnFolders();
-    }
-
-    @Override
-    public Map<MessageId, String> getListedReturnFolders() {
-        return replayer.getReplay().getListedReturnFolders();
+    public PendingReturns computePendingReturns() {
+        return replayer.getReplay().computePendingReturns();
     }
 
     @Override

@@ -1,0 +1,186 @@
+package org.mailrewind.model;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.PendingReturn;
+import org.mailrewind.model.proto.SetFlags;
+import org.mailrewind.model.proto.Verb;
+
+/**
+ * The return folders that outlast a Cutover, on one timeline. Each verb records the live state of its messages, so the
+ * shard and replay run the same transitions, and replay can start anywhere.
+ */
+public final class PendingReturns {
+    /** The flags that a message loses when it returns. */
+    public static final FlagSet CLEARED_FLAGS = Flags.of(Flags.DELETED | Flags.SEEN);
+
+    private final Map<MessageId, PendingReturn> entries = new HashMap<>();
+    private long firstReplayedUndo = Long.MAX_VALUE;
+
+    /** Returns whether {@code entry} overrides the removal of its group's last message from {@code folder}. */
+    public static boolean overridesRemoval(PendingReturn entry, String folder) {
+        return !entry.getFolder().isEmpty()
+                && !UndoRules.endsReturnFolder(entry.getFolder(), folder)
+                && !FolderNames.isJunkOrTrash(folder);
+    }
+
+    /** Rule 6: returns whether {@code copy} cannot stand in for a message that has {@code returnFolder}. */
+    public static boolean isBeingDeleted(Message copy, String returnFolder) {
+        return Flags.hasAny(copy.flags(), Flags.DELETED)
+                || (DisposalFolders.contains(copy.folder(), RulesVersion.V3)
+                        && !copy.folder().equals(returnFolder));
+    }
+
+    /** Returns the entries of the messages that the applied verbs have named, created or listed. */
+    public Map<MessageId, PendingReturn> getEntries() {
+        return Collections.unmodifiableMap(entries);
+    }
+
+    public boolean containsMessage(long messageId) {
+        return !entries.isEmpty() && entries.containsKey(new MessageId(messageId));
+    }
+
+    /** Returns false if {@link #isRecomputed} is false for every entry. */
+    public boolean hasReplayedCutover() {
+        return firstReplayedUndo != Long.MAX_VALUE;
+    }
+
+    /** Returns whether {@code liveEntry} got its folder within the replayed history, so that it is void on this timeline. */
+    public boolean isRecomputed(PendingReturn liveEntry) {
+        return liveEntry.getUndo() >= firstReplayedUndo;
+    }
+
+    /** Applies the verb at {@code position}. {@code state} is the mailbox before that verb. */
+    public void applyVerb(long position, Verb verb, MailboxState state) {
+        loadRecordedEntries(position, verb);
+        for (int index = 0; index < verb.getMessagesCount() && !entries.isEmpty(); index++) {
+            NamedMessage named = verb.getMessages(index);
+            MessageId id = new MessageId(named.getMessageId());
+            if (!entries.containsKey(id)) {
+                continue;
+            }
+            if (verb.hasMove()) {
+                applyTransfer(named, verb.getMove().getDestination(), state);
+            } else if (verb.hasCopy() || verb.hasAppend()) {
+                String destination = verb.hasCopy()
+                        ? verb.getCopy().getDestination()
+                        : verb.getAppend().getFolder();
+                putCopy(position, index, verb, applyTransfer(named, destination, state));
+            } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
+                clearFolder(id);
+            }
+        }
+    }
+
+    /** Adds the entries that {@code verb} records, unless this timeline has its own. A cancelled verb needs only this. */
+    void loadRecordedEntries(long position, Verb verb) {
+        for (int index = 0; index < verb.getMessagesCount(); index++) {
+            NamedMessage named = verb.getMessages(index);
+            if (named.hasPendingReturn()) {
+                PendingReturn recorded = named.getPendingReturn();
+                entries.putIfAbsent(
+                        new MessageId(named.getMessageId()),
+                        isRecomputed(recorded) ? withFolder(recorded, "") : recorded);
+                if (verb.hasCopy() || verb.hasAppend()) {
+                    putCopy(position, index, verb, withFolder(recorded, ""));
+                }
+            }
+        }
+    }
+
+    void recordCutover(long undo) {
+        firstReplayedUndo = Math.min(firstReplayedUndo, undo);
+    }
+
+    /** Puts {@code messages} into one group. Those that have a group keep it. */
+    void addGroup(List<Message> messages) {
+        long groupId = messages.stream()
+                .map(message -> entries.get(message.id()))
+                .filter(Objects::nonNull)
+                .map(PendingReturn::getGroupId)
+                .findFirst()
+                .orElse(messages.getLast().emailId().value());
+        for (Message message : messages) {
+            entries.putIfAbsent(
+                    message.id(),
+                    PendingReturn.newBuilder()
+                            .setEmailId(message.emailId().value())
+                            .setGroupId(groupId)
+                            .build());
+        }
+    }
+
+    PendingReturn getEntry(MessageId id) {
+        return entries.getOrDefault(id, PendingReturn.getDefaultInstance());
+    }
+
+    void setFolder(MessageId id, String folder) {
+        entries.computeIfPresent(id, (_, entry) -> withFolder(entry, folder));
+    }
+
+    void clearFolder(MessageId id) {
+        setFolder(id, "");
+    }
+
+    PendingReturns createCopy() {
+        PendingReturns copy = new PendingReturns();
+        copy.entries.putAll(entries);
+        copy.firstReplayedUndo = firstReplayedUndo;
+        return copy;
+    }
+
+    /** Updates and returns the entry of a message that is moved or copied to {@code destination}. */
+    private PendingReturn applyTransfer(NamedMessage named, String destination, MailboxState state) {
+        MessageId id = new MessageId(named.getMessageId());
+        boolean isDeletion = DisposalFolders.contains(destination, RulesVersion.V3);
+        if (UndoRules.endsReturnFolder(getEntry(id).getFolder(), named.getObservedFolder()) && !named.getForwarded()) {
+            // The client found the message where it belongs, as after a forwarded copy.
+            clearFolder(id);
+        }
+        if (named.getForwarded() && !isDeletion && getEntry(id).getFolder().isEmpty()) {
+            Message message = state.getMessage(id);
+            if (message != null && isMisfiledAndUnread(message, named, state.getLastUndo())) {
+                entries.put(
+                        id,
+                        getEntry(id).toBuilder()
+                                .setFolder(message.folder())
+                                .setUndo(state.getLastUndo())
+                                .build());
+            }
+        }
+        // Rule 6 decides about a forwarded deletion, and may skip it.
+        if ((isDeletion && !named.getForwarded())
+                || UndoRules.endsReturnFolder(getEntry(id).getFolder(), destination)) {
+            clearFolder(id);
+        }
+        return getEntry(id);
+    }
+
+    private void putCopy(long position, int ordinal, Verb verb, PendingReturn source) {
+        entries.put(
+                MessageId.of(position, ordinal),
+                verb.hasAppend() ? source.toBuilder().setEmailId(position).build() : source);
+    }
+
+    private static boolean isMisfiledAndUnread(Message message, NamedMessage named, long lastUndo) {
+        return UndoRules.isOutsideObservedFolder(message, named)
+                && !named.getObservedFolder().equals(FolderNames.INBOX)
+                && !FolderNames.isJunkOrTrash(message.folder())
+                && InteractionFlags.isUnread(message, lastUndo);
+    }
+
+    private static boolean isOpening(SetFlags setFlags) {
+        return setFlags.getBodyFetched()
+                && UndoRules.addsAny(setFlags, Flags.SEEN)
+                && !UndoRules.addsAny(setFlags, Flags.DELETED);
+    }
+
+    private static PendingReturn withFolder(PendingReturn entry, String folder) {
+        return entry.toBuilder().setFolder(folder).build();
+    }
+}
