@@ -20,7 +20,7 @@
 - **Cost:** "move to a trash and empty it" and "rescue to `Receipts`, and later expunge it there unopened" log the same verbs. So the second user gets the
   message back once, with a notice. A deletion by moving to Trash is not affected. In a mailbox that has had an undo, opening a message, or removing one
   from a user's own folder, reads one more row; that was not timed.
-- **Not covered:** an operator's purge of that folder, which `--cancel-operation` reverses; a permanent folder such as Archive that is used as a trash; and undos of release 0.2.0,
+- **Not covered then** (the first two are [fixed since](bug-trash-1-to-6-return-folders.md))**:** an operator's purge of that folder, which `--cancel-operation` reverses; a permanent folder such as Archive that is used as a trash; and undos of release 0.2.0,
   until they are reverted and repeated.
 - **Tests:** `RuleDetailsTest.movingUnreadMisfiledMailToAProgramsOwnTrashIsADeletion` for the first fix. Five of the eight cases of `ReturnFoldersTest` failed
   without the second; the others are its controls. The reference model has `PendingReturns`. The fault checker now accepts this return, and its follow-up

@@ -1,9 +1,6 @@
 # Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)
 
-**Found by** an independent tester (a model), area undo rules, in the fix of L1. **All six are open.** A fix that recomputes the pending returns on each
-timeline is unfinished and untested, in [pending-returns.patch](pending-returns.patch). [strict-return-checker.patch](strict-return-checker.patch) is the fault
-checker for that rule; it has passed only its unit tests. Apply both or neither.
-The fix of L1 stays, because the loss that it prevents is worse than its regressions.
+**Found by** an independent tester (a model), area undo rules, in the fix of L1. All six are fixed.
 
 Each case begins with unread mail that a filter misfiled to Junk and its user moved or copied to a folder of their own.
 
@@ -17,6 +14,19 @@ Each case begins with unread mail that a filter misfiled to Junk and its user mo
 | trash-6 | A follow-up notice lists reclaimed emails blank, dated 1970 | Its records live as long as the status row, which each new record refreshes | `follow_up_lists_reclaimed_emails` |
 
 Seen once: mail that was moved through INBOX still returns, contrary to rule 4.
+
+**Common cause.** The rows were state outside the history, by email, so no replay could compute them again.
+
+**Fix (feature level 3).** `PendingReturns` holds them by message, with a group that links copies, also appended ones. Each verb records the rows of its
+messages, and the shard and replay run the same transitions. A removal records whether it took its group's last message, so a later undo can override
+one that ran without protection. Archive, Sent, Drafts and purges, the remainder of L1, are covered. A cutover of release 0.2.0 no longer clears the return
+folder of an email that a version 3 repair affects. A follow-up notice omits reclaimed emails.
+
+**Rejected.** Ignoring the `Cutover` of a reverted undo fixes trash-2 as reported, but not a reverted revert, or a removal before a client is cancelled.
+
+**Cost.** In a mailbox that has had an undo, a verb reads one more row per message; that was not timed. Unopened misfiled mail that is expunged in Archive returns once.
+
+**Tests.** `ReturnFoldersTest`, the scripts above, and `UndoPropertyTest`, whose model keeps pending returns per timeline. Its model-free loss check does not know them.
 
 **The fault checker became looser with the fix of L1,** by the same tester's reading, and has not been tightened. It allows the
 return but never requires it, allows it after a revert, leaves follow-up notices out of its count, content and identity checks,

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
@@ -55,8 +57,8 @@ public final class PendingReturns {
         return liveEntry.getUndo() >= firstReplayedUndo;
     }
 
-    /** Applies the verb at {@code position}. {@code state} is the mailbox before that verb. */
-    public void applyVerb(long position, Verb verb, MailboxState state) {
+    /** Applies the verb at {@code position}. {@code findMessage} reads the mailbox before that verb. */
+    public void applyVerb(long position, Verb verb, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
         loadRecordedEntries(position, verb);
         for (int index = 0; index < verb.getMessagesCount() && !entries.isEmpty(); index++) {
             NamedMessage named = verb.getMessages(index);
@@ -65,12 +67,12 @@ public final class PendingReturns {
                 continue;
             }
             if (verb.hasMove()) {
-                applyTransfer(named, verb.getMove().getDestination(), state);
+                applyTransfer(named, verb.getMove().getDestination(), findMessage, lastUndo);
             } else if (verb.hasCopy() || verb.hasAppend()) {
                 String destination = verb.hasCopy()
                         ? verb.getCopy().getDestination()
                         : verb.getAppend().getFolder();
-                putCopy(position, index, verb, applyTransfer(named, destination, state));
+                putCopy(position, index, verb, applyTransfer(named, destination, findMessage, lastUndo));
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);
             }
@@ -135,7 +137,8 @@ public final class PendingReturns {
     }
 
     /** Updates and returns the entry of a message that is moved or copied to {@code destination}. */
-    private PendingReturn applyTransfer(NamedMessage named, String destination, MailboxState state) {
+    private PendingReturn applyTransfer(
+            NamedMessage named, String destination, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
         MessageId id = new MessageId(named.getMessageId());
         boolean isDeletion = DisposalFolders.contains(destination, RulesVersion.V3);
         if (UndoRules.endsReturnFolder(getEntry(id).getFolder(), named.getObservedFolder()) && !named.getForwarded()) {
@@ -143,13 +146,13 @@ public final class PendingReturns {
             clearFolder(id);
         }
         if (named.getForwarded() && !isDeletion && getEntry(id).getFolder().isEmpty()) {
-            Message message = state.getMessage(id);
-            if (message != null && isMisfiledAndUnread(message, named, state.getLastUndo())) {
+            Message message = findMessage.apply(id);
+            if (message != null && isMisfiledAndUnread(message, named, lastUndo)) {
                 entries.put(
                         id,
                         getEntry(id).toBuilder()
                                 .setFolder(message.folder())
-                                .setUndo(state.getLastUndo())
+                                .setUndo(lastUndo)
                                 .build());
             }
         }

@@ -78,7 +78,7 @@ public final class VerbApplier {
     /** Applies the verb under {@code upgradedRulesVersion} to the emails of {@link ReplayMarks#upgradeEmail}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
         beginVerb(record, rulesVersion, upgradedRulesVersion);
-        marks.pendingReturns.applyVerb(position, record.getVerb(), state);
+        marks.pendingReturns.applyVerb(position, record.getVerb(), state::getMessage, state.getLastUndo());
         namedSecondMessageIds.clear();
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());

@@ -105,7 +105,7 @@ final class ReturnFolders {
         Map<String, List<Selected>> selectionsByFolder = new TreeMap<>();
         returning.forEach((id, row) -> selectionsByFolder
                 .computeIfAbsent(
-                        mailbox.hasFolder(row.getFolder()) ? row.getFolder() : FolderNames.INBOX,
+                        mailbox.getFolders().find(row.getFolder()) != null ? row.getFolder() : FolderNames.INBOX,
                         _ -> new ArrayList<>())
                 .add(selectMessage(id)));
         selectionsByFolder.forEach((folder, messages) ->

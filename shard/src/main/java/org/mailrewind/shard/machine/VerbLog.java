@@ -72,7 +72,8 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
         }
         if (hasPendingReturns) {
             PendingReturns pendingReturns = new PendingReturns();
-            pendingReturns.applyVerb(mailbox.getNextEmailId().value(), verb.build(), mailbox);
+            pendingReturns.applyVerb(
+                    mailbox.getNextEmailId().value(), verb.build(), mailbox::getMessage, mailbox.getLastUndo());
             new TreeMap<>(pendingReturns.getEntries()).forEach(new ReturnFolderTable(mailbox)::putRow);
         }
         HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
