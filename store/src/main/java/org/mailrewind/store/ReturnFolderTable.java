@@ -42,7 +42,7 @@ public final class ReturnFolderTable {
         if (stored == null) {
             rows.put(STATE, getKey(row.getGroupId(), id), startValue(row).build());
         }
-        if (!row.equals(stored)) {
+        if (stored == null || !row.equals(stored)) {
             rows.put(
                     STATE,
                     getKey(MESSAGE_SECTION, id),
