@@ -59,6 +59,13 @@ final class Report {
                         .count());
         mailbox.settingAccesses()
                 .forEach(access -> addCount("totals", access.write() ? "setting_writes" : "setting_reads", 1));
+        addCount(
+                "totals",
+                "emails_in_follow_ups",
+                mailbox.followUps().stream()
+                        .flatMap(notice -> notice.compensationBySubject().keySet().stream())
+                        .distinct()
+                        .count());
         addCount("totals", "emails", mailbox.emailsBySubject().size());
         mailbox.emailsBySubject().values().stream()
                 .flatMap(email -> email.writes().stream())

@@ -17,6 +17,7 @@ public interface Checker {
             new IdentityChecker(),
             new UidChecker(),
             new NoticeChecker(),
+            new FollowUpChecker(),
             new BounceChecker());
 
     void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations);

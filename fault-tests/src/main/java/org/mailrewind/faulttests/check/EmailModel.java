@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
-import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.Write;
 
@@ -70,20 +69,23 @@ final class EmailModel {
             int writeCount,
             IntFunction<Map<String, Set<String>>> predictor) {
         List<Map<String, Set<String>>> states = new ArrayList<>();
-        if (faulty || deletion.mayTakeEffect()) {
+        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
+        boolean isRemoval = last.verb() != Write.Verb.ADD_FLAG;
+        boolean mustSurvive = isRemoval
+                ? (faulty ? deletion.mustReturnLive(last.getApplyInterval()) : deletion.mustSurviveRemoval())
+                : !faulty && !deletion.mayTakeEffect();
+        if (!mustSurvive) {
             states.add(predictor.apply(writeCount));
         }
-        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
-        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayReturnAfterCutover()) {
-            Set<String> flags = new HashSet<>(Objects.requireNonNull(
-                    predictor.apply(deletion.writes().size()).get(deletion.getFolder())));
-            flags.remove("\\Seen");
-            states.add(Map.of("INBOX", flags));
+        Map<String, Set<String>> copies =
+                new HashMap<>(predictor.apply(deletion.writes().size()));
+        Set<String> flags = Objects.requireNonNull(copies.remove(deletion.getFolder()));
+        if (isRemoval && (faulty ? deletion.mayReturnLive(last.getApplyInterval()) : deletion.mayHavePendingReturn())) {
+            Set<String> unreadFlags = new HashSet<>(flags);
+            unreadFlags.remove("\\Seen");
+            states.add(addMessage(copies, "INBOX", unreadFlags));
         }
         if (!faulty) {
-            Map<String, Set<String>> copies =
-                    new HashMap<>(predictor.apply(deletion.writes().size()));
-            Set<String> flags = Objects.requireNonNull(copies.remove(deletion.getFolder()));
             deletion.listReturnedFlags(flags).forEach(returned -> states.add(addMessage(copies, "INBOX", returned)));
             return states;
         }
@@ -92,7 +94,7 @@ final class EmailModel {
             states.add(predictor.apply(writeCount - 1));
         }
         // Rule 2: a client may have been shown the message after a cutover restored it.
-        if (last.verb() != Write.Verb.ADD_FLAG && deletion.mayHaveReturnedBefore(Repair.NEVER)) {
+        if (isRemoval && !mustSurvive && deletion.mayBeRestoredByCutover(last.getApplyInterval())) {
             states.add(addMessage(predictor.apply(writeCount), "Junk", Set.of()));
         }
         return states;

@@ -30,7 +30,6 @@ final class NoticeChecker implements Checker {
             changesByUndoId.put(undo.id(), listCertainChanges(mailbox, timelines, undo));
         }
         for (Listing listing : mailbox.listings()) {
-            checkFollowUps(mailbox, timelines, listing, violations);
             List<String> shownIds = listing.messages().stream()
                     .filter(message -> !message.isFollowUp())
                     .flatMap(message -> Stream.ofNullable(message.noticeUndoId()))
@@ -70,24 +69,6 @@ final class NoticeChecker implements Checker {
                                     + email));
                 }
             }
-        }
-    }
-
-    /** In this workload, only a removal that returns misfiled mail instead has a follow-up notice. */
-    private static void checkFollowUps(
-            MailboxHistory mailbox, Timelines timelines, Listing listing, Consumer<Violation> violations) {
-        if (listing.messages().stream().noneMatch(Listing.Message::isFollowUp)) {
-            return;
-        }
-        int generation = timelines.getHighestGeneration(listing.interval());
-        boolean isExpected = listing.folder().equals("INBOX")
-                && mailbox.emailsBySubject().values().stream()
-                        .map(email -> ProtectedDeletion.find(
-                                email, email.countPossibleWrites(listing.interval()), timelines, generation))
-                        .anyMatch(deletion -> deletion != null && deletion.mayReturnAfterCutover());
-        if (!isExpected) {
-            violations.accept(new Violation(
-                    Promise.ONE_NOTICE_PER_UNDO, listing.describe() + " has an unexpected follow-up notice"));
         }
     }
 

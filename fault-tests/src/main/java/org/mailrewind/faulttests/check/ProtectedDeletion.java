@@ -19,8 +19,9 @@ import org.mailrewind.faulttests.history.Write;
 /**
  * Rules 4 and 6 for misfiled mail that a user moved out of Junk and then deleted. On a timeline that files it into
  * INBOX, the move gives it that return folder. It returns there, unless the user handled it or a <em>repairing</em>
- * cutover, to such a timeline, came between the listing of Junk and the deletion. A move that precedes a version 1
- * cutover gives no return folder, unless a version 3 undo repairs the email (rule 12).
+ * cutover, to such a timeline, came between the listing of Junk and the deletion. Under rules version 3, such a
+ * cutover leaves a <em>pending return</em> instead, which overrides the removal. A move that precedes a version 1
+ * cutover gives no return folder, unless a version 3 undo has upgraded the email (rule 12).
  *
  * <p>The record bounds each cutover by an interval only, so both results are possible where the order is unknown.
  *
@@ -38,7 +39,6 @@ record ProtectedDeletion(
         Interval deletion) {
     private static final String SEEN = "\\Seen";
     private static final String DELETED = "\\Deleted";
-    private static final Set<String> PERMANENT_FOLDERS = Set.of("INBOX", "Junk", "Trash", "Sent", "Drafts", "Archive");
     private static final Duration MIN_READING_TIME = Duration.ofSeconds(2);
 
     /** Two leaders' readings of the cluster's time differ by the round trips of their clock samples. */
@@ -81,20 +81,53 @@ record ProtectedDeletion(
                 .argument();
     }
 
-    /** Returns whether the deletion may take effect on a timeline that files the email into INBOX. */
+    /** Returns whether rule 6 may permit the deletion on a timeline that files the email into INBOX. */
     boolean mayTakeEffect() {
-        return mayHaveCutover(junkListing, deletion, this::mayRepair)
-                || mayHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
+        return mayLoseReturnFolder()
                 || streamDisplacedWrites()
                         .anyMatch(write -> (write.verb() == Write.Verb.COPY || mayOpen(write))
                                 && !mustHaveCutover(write.interval(), getMove(), _ -> true));
     }
 
-    /** Returns whether the removal may find the return folder that a version 3 cutover has left in the live mailbox. */
-    boolean mayReturnAfterCutover() {
-        return !PERMANENT_FOLDERS.contains(getFolder())
+    /** Returns whether the removal may find a pending return on a timeline that files the email into INBOX. */
+    boolean mayHavePendingReturn() {
+        Write gain = findGainOfSeen(moveIndex);
+        boolean mayBeUnread = gain == null
+                || (findJunkListing(gain) != null && !mustHaveCutover(gain.interval(), getMove(), _ -> true));
+        boolean mayBeListed = !mustBeForwarded()
+                && !mustBeClearedByEarlierVersion()
+                && mayHaveCutover(getMove(), deletion, undo -> usesVersion3(undo) && mayRepair(undo));
+        return !isHandledByCopy() && (mayBeListed || (mayBeForwarded() && mayBeUnread && mayMoveUnderVersion3()));
+    }
+
+    /** Returns whether a return folder or a pending return keeps the message on a timeline that files it into INBOX. */
+    boolean mustSurviveRemoval() {
+        if (!mayTakeEffect()) {
+            return true;
+        }
+        boolean mayBeForwardedWithoutReturn = mayBeForwarded()
+                && (findGainOfSeen(moveIndex) != null
+                        || mayHaveCutover(junkListing, getMove(), undo -> !usesVersion3(undo)));
+        return !mayBeForwardedWithoutReturn
+                && !mayBeClearedByEarlierVersion()
                 && writes.stream().noneMatch(write -> write.verb() == Write.Verb.COPY)
-                && mayHaveCutover(junkListing, deletion, undo -> undo.rulesVersion() >= 3 && mayRepair(undo));
+                && streamDisplacedWrites().noneMatch(this::mayOpen);
+    }
+
+    /** Returns whether the server may have logged a return instead of {@code removal}. That holds on every timeline. */
+    boolean mayReturnLive(Interval removal) {
+        return mayHavePendingReturn() && streamLiveFilters(removal).anyMatch(filter -> !EmailModel.isFaulty(filter));
+    }
+
+    boolean mustReturnLive(Interval removal) {
+        return mustLoseReturnFolder()
+                && mustSurviveRemoval()
+                && streamLiveFilters(removal).noneMatch(EmailModel::isFaulty);
+    }
+
+    /** Returns whether the follow-up notice of {@code undo} may list the return that replaced {@code removal}. */
+    boolean mayBeReportedBy(UndoHistory undo, Interval removal) {
+        return mayHaveCutover(junkListing, removal, undo::equals) && mayRepair(undo);
     }
 
     /** Returns the flags with which the message may return to INBOX, given those that its writes alone give it. */
@@ -121,17 +154,89 @@ record ProtectedDeletion(
         return mayReturn() && mayHaveCutover(deletion, end, this::mayRepair);
     }
 
+    /** Returns whether a cutover may have overridden the deletion, or the {@code removal} that followed it. */
+    boolean mayBeRestoredByCutover(Interval removal) {
+        return mayHaveReturnedBefore(Repair.NEVER)
+                || (mayHavePendingReturn() && mayHaveCutover(removal, Repair.NEVER, this::mayRepair));
+    }
+
     private boolean mayReturn() {
-        return !mustHaveCutover(junkListing, deletion, this::mustRepair)
-                && (!mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1) || hasVersion3Commit())
-                && streamDisplacedWrites()
-                        .noneMatch(write -> write.verb() == Write.Verb.COPY
-                                && (writes.indexOf(write) > moveIndex
-                                        || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
+        return !mustLoseReturnFolder() && !isHandledByCopy();
+    }
+
+    private boolean isHandledByCopy() {
+        return streamDisplacedWrites()
+                .anyMatch(write -> write.verb() == Write.Verb.COPY
+                        && (writes.indexOf(write) > moveIndex
+                                || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
+    }
+
+    private boolean mayLoseReturnFolder() {
+        return mayBeForwarded()
+                || mayBeClearedByEarlierVersion()
+                || mayHaveCutover(junkListing, deletion, undo -> usesVersion3(undo) && mayRepair(undo));
+    }
+
+    private boolean mustLoseReturnFolder() {
+        return mustBeForwarded()
+                || mustBeClearedByEarlierVersion()
+                || mustHaveCutover(junkListing, deletion, undo -> usesVersion3(undo) && mustRepair(undo));
+    }
+
+    private boolean mayBeForwarded() {
+        return mayHaveCutover(junkListing, getMove(), this::mayRepair);
+    }
+
+    private boolean mustBeForwarded() {
+        return mustHaveCutover(junkListing, getMove(), this::mustRepair);
+    }
+
+    /** A cutover of version 1 or 2 ends the return folder without a pending return, unless the email is upgraded. */
+    private boolean mayBeClearedByEarlierVersion() {
+        return (mayHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
+                        || mayHaveCutover(junkListing, deletion, undo -> !usesVersion3(undo) && mayRepair(undo)))
+                && !isUpgraded(undo -> !mayRepair(undo));
+    }
+
+    private boolean mustBeClearedByEarlierVersion() {
+        return (mustHaveCutover(getMove(), Repair.NEVER, ProtectedDeletion::usesVersion1)
+                        || mustHaveCutover(junkListing, deletion, undo -> !usesVersion3(undo) && mustRepair(undo)))
+                && !isUpgraded(undo -> !mustRepair(undo));
+    }
+
+    /**
+     * Rule 12, on a timeline that files the email into INBOX: a version 3 undo has reverted the last undo of an earlier
+     * version, or has changed the folder that the email had after it.
+     *
+     * @param isMisfiledBy whether an undo's timeline files the email into Junk
+     */
+    private boolean isUpgraded(Predicate<UndoHistory> isMisfiledBy) {
+        return hasCommit(_ -> true, undo -> {
+            UndoHistory previous = timelines.findUndo(timelines.getPreviousGeneration(undo.generation()));
+            return usesVersion3(undo)
+                    && previous != null
+                    && !usesVersion3(previous)
+                    && (undo.repair().kind() == Repair.Kind.REVERT || isMisfiledBy.test(previous));
+        });
+    }
+
+    /** The feature level rises at an unknown time between the last undo of an earlier version and the next undo. */
+    private boolean mayMoveUnderVersion3() {
+        return timelines.undos().stream().anyMatch(ProtectedDeletion::usesVersion3)
+                && timelines.undos().stream()
+                        .noneMatch(undo -> !usesVersion3(undo) && getMove().precedes(undo.interval()));
+    }
+
+    /** Returns the filters that may decide the email on the timeline that is live during {@code write}. */
+    private Stream<Integer> streamLiveFilters(Interval write) {
+        return IntStream.rangeClosed(timelines.getLowestGeneration(write), timelines.getHighestGeneration(write))
+                .filter(live -> live <= generation && !timelines.isAborted(live))
+                .boxed()
+                .flatMap(live -> timelines.listFilters(live, email).stream());
     }
 
     private boolean hasVersion3Commit() {
-        return hasCommit(_ -> true, undo -> undo.rulesVersion() >= 3);
+        return hasCommit(_ -> true, ProtectedDeletion::usesVersion3);
     }
 
     /** Rule 6: the first fetch of the body, if it comes after {@code gain}, makes the message keep {@code \Seen}. */
@@ -143,13 +248,19 @@ record ProtectedDeletion(
 
     /** Returns the write that gave the message its present {@code \Seen}, if it found the message displaced. */
     private @Nullable Write findDisplacedGainOfSeen() {
+        Write gain = findGainOfSeen(writes.size());
+        return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
+    }
+
+    /** Returns the write that added the {@code \Seen} which the message has after {@code writeCount} writes, if any. */
+    private @Nullable Write findGainOfSeen(int writeCount) {
         Write gain = null;
-        for (Write write : writes) {
+        for (Write write : writes.subList(0, writeCount)) {
             if (write.argument().equals(SEEN) && (gain == null || write.verb() == Write.Verb.REMOVE_FLAG)) {
                 gain = write.verb() == Write.Verb.ADD_FLAG ? write : null;
             }
         }
-        return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
+        return gain;
     }
 
     /** Returns whether {@code write} may open the message, as rule 6 defines it. */
@@ -187,6 +298,10 @@ record ProtectedDeletion(
 
     private static boolean usesVersion1(UndoHistory undo) {
         return undo.rulesVersion() == 1;
+    }
+
+    private static boolean usesVersion3(UndoHistory undo) {
+        return undo.rulesVersion() >= 3;
     }
 
     private Stream<Write> streamDisplacedWrites() {

@@ -19,6 +19,7 @@ public record MailboxHistory(
         Queue<Listing> listings,
         Queue<FolderList> folderLists,
         Queue<Notice> notices,
+        Queue<Notice> followUps,
         Queue<Attempt> attempts,
         Queue<Search> searches,
         Queue<SettingAccess> settingAccesses,
@@ -28,6 +29,7 @@ public record MailboxHistory(
         this(
                 address,
                 new ConcurrentHashMap<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),

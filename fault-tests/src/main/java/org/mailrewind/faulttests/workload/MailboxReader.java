@@ -115,8 +115,9 @@ final class MailboxReader implements Closeable {
             Listing listing = session.listFolder(folder, true, history.bodyFetches(), true);
             history.listings().add(listing);
             for (Listing.Message message : listing.messages()) {
-                if (message.noticeUndoId() != null && !message.isFollowUp() && folder.equals("INBOX")) {
-                    history.notices().add(session.fetchNotice(message.uid()));
+                if (message.noticeUndoId() != null && folder.equals("INBOX")) {
+                    (message.isFollowUp() ? history.followUps() : history.notices())
+                            .add(session.fetchNotice(message.uid()));
                 }
             }
         }

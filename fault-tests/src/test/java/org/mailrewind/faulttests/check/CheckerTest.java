@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.faulttests.history.Attempt;
+import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
@@ -130,22 +131,125 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Old, 3, true", "Old, 2, false", "Archive, 3, false"})
-    void removalAfterARepairingCutoverMayReturnMailOnlyFromAUsersFolder(
-            String folder, int rulesVersion, boolean mayReturn) {
+    @CsvSource({"EXPUNGE, 3, true", "DELETE_FOLDER, 3, true", "EXPUNGE, 2, false", "DELETE_FOLDER, 2, false"})
+    void removalAfterARepairingCutoverMustReturnMailExactlyUnderVersion3(
+            Write.Verb removal, int rulesVersion, boolean isReturned) {
         moveOutOfJunk();
-        addWrite(Write.Verb.MOVE, folder, 35, Outcome.ACKNOWLEDGED);
         addUndo(40, new Repair(Repair.Kind.FULL), rulesVersion);
-        addDeletion(60);
-        Listing.Message notice = new Listing.Message(5, "M11", "Notice", Set.of(), null, "u2");
-        Listing.Message followUp = new Listing.Message(4, "M10", "Follow-up", Set.of(), null, "u2", true);
+        if (removal == Write.Verb.EXPUNGE) {
+            addDeletion(60);
+        } else {
+            addWrite(Write.Verb.MOVE, "Old", 55, Outcome.ACKNOWLEDGED);
+            addWrite(removal, "", 60, Outcome.ACKNOWLEDGED);
+        }
+        assertReturn(isReturned, 90, "gen4");
+        addUndo(100, new Repair(Repair.Kind.REVERT), rulesVersion);
+        assertReturn(isReturned, 120, "gen3");
+        assertThat(isStateAccepted("Junk", 120, toMessage(3))).isFalse();
+    }
 
-        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4"), notice)
-                        .isEmpty())
-                .isEqualTo(mayReturn);
-        assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), followUp, notice)
-                        .contains(Promise.ONE_NOTICE_PER_UNDO))
-                .isNotEqualTo(mayReturn);
+    @Test
+    void removalAfterARevertMustHoldUntilTheNextRepair() {
+        moveOutOfJunk();
+        addWrite(Write.Verb.ADD_FLAG, "\\Seen", 35, Outcome.ACKNOWLEDGED);
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(60, new Repair(Repair.Kind.REVERT), 3);
+        addDeletion(80);
+        assertReturn(false, 90, "gen3");
+        addUndo(100, new Repair(Repair.Kind.FULL), 3);
+        assertReturn(true, 120, "gen6");
+        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
+                .isFalse();
+        assertThat(checkFollowUps("INBOX", 120, toFollowUp(4, "u2"))).containsExactly(Promise.ONE_NOTICE_PER_UNDO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {35, 55})
+    void removalMustHoldWhileACopyRemains(long copyStart) {
+        moveOutOfJunk();
+        addWrite(Write.Verb.COPY, "Drafts", copyStart, Outcome.ACKNOWLEDGED);
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addDeletion(60);
+        assertReturn(false, 90, "gen4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardedMoveMustProtectExactlyUnreadMail(boolean isUnread) {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addWrite(isUnread ? Write.Verb.REMOVE_FLAG : Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        addUndo(30, new Repair(Repair.Kind.FULL), 3);
+        addMoveFromJunk(50);
+        addDeletion(60);
+        assertReturn(isUnread, 90, "gen4");
+    }
+
+    @Test
+    void removalOfPossiblyOpenedMailMayHold() {
+        moveOutOfJunk();
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addFlagInArchive("\\Seen", 55, Write.BodyState.FETCHED_ALONE);
+        addDeletion(60);
+        assertThat(isStateAccepted("INBOX", 90)).isTrue();
+        assertThat(checkFollowUps("INBOX", 90)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, FULL, false", "1, REVERT, true", "2, FULL, false", "2, REVERT, true"})
+    void cutoverOfAnEarlierVersionEndsTheReturnFolderUnlessItIsReverted(
+            int rulesVersion, Repair.Kind kind, boolean isReturned) {
+        moveOutOfJunk();
+        addUndo(40, new Repair(Repair.Kind.FULL), rulesVersion);
+        addUndo(60, new Repair(kind), 3);
+        addDeletion(80);
+        addUndo(100, new Repair(Repair.Kind.FULL), 3);
+        assertReturn(isReturned, 120, "gen6");
+    }
+
+    @Test
+    void returnNeedsExactlyOneFollowUpOfItsUndoInInbox() {
+        addReturnAfterCutover();
+        assertThat(checkFollowUps("INBOX", 55)).isEmpty();
+        assertThat(checkFollowUps("INBOX", 65)).isEmpty();
+        assertThat(checkFollowUps("INBOX", 65, toFollowUp(4, "u2"))).isEmpty();
+        assertThat(checkFollowUps("INBOX", 90, toFollowUp(4, "u2"))).isEmpty();
+        assertThat(List.of(
+                        checkFollowUps("INBOX", 90),
+                        checkFollowUps("INBOX", 55, toFollowUp(4, "u2")),
+                        checkFollowUps("Junk", 90, toFollowUp(4, "u2")),
+                        checkFollowUps("INBOX", 90, toFollowUp(4, "u2"), toFollowUp(5, "u1")),
+                        checkFollowUps("INBOX", 90, toFollowUp(4, "u2"), toFollowUp(5, "u2"))))
+                .allSatisfy(promises -> assertThat(promises).contains(Promise.ONE_NOTICE_PER_UNDO));
+    }
+
+    @Test
+    void onlyAFurtherReturnMayReplaceAFollowUp() {
+        addReturnAfterCutover();
+        addListing("INBOX", 70, toFollowUp(4, "u2"));
+        addListing("INBOX", 90, toFollowUp(5, "u2"));
+        assertThat(runChecker(new FollowUpChecker())).containsExactly(Promise.IDENTITY_IS_STABLE);
+        List<Write> writes =
+                new ArrayList<>(mailbox.emailsBySubject().get(SUBJECT).writes());
+        writes.set(writes.size() - 1, new Write(Write.Verb.EXPUNGE, "", toInterval(80, 82), Outcome.ACKNOWLEDGED, ""));
+        mailbox.emailsBySubject()
+                .put("delivered2", new EmailHistory("delivered2", EmailKind.MISFILED, 7, false, writes));
+        addListing("INBOX", 81);
+        addListing("INBOX", 81, toFollowUp(4, "u2"), toFollowUp(5, "u2"));
+        assertThat(runChecker(new FollowUpChecker())).isEmpty();
+    }
+
+    @Test
+    void followUpMustListExactlyTheReturnsAsCompensations() {
+        addReturnAfterCutover();
+        mailbox.followUps().add(new Notice("u2", Map.of(SUBJECT, true)));
+        assertThat(listBrokenPromises()).isEmpty();
+        for (Map<String, Boolean> records : List.<Map<String, Boolean>>of(
+                Map.of(), Map.of(SUBJECT, false), Map.of(SUBJECT, true, "delivered2", true))) {
+            mailbox.followUps().clear();
+            mailbox.followUps().add(new Notice("u2", records));
+            assertThat(listBrokenPromises()).containsExactly(Promise.NOTICE_LISTS_EVERY_CHANGE);
+        }
     }
 
     @ParameterizedTest
@@ -445,11 +549,43 @@ class CheckerTest {
     private void moveOutOfJunk() {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addUndo(10, new Repair(Repair.Kind.FULL));
-        Write move = new Write(Write.Verb.MOVE, "Archive", toInterval(30, 32), Outcome.ACKNOWLEDGED, "");
+        addMoveFromJunk(30);
+    }
+
+    /** The UID comes from a listing at 25 ms. */
+    private void addMoveFromJunk(long start) {
+        Write move = new Write(Write.Verb.MOVE, "Archive", toInterval(start, start + 2), Outcome.ACKNOWLEDGED, "");
         mailbox.emailsBySubject()
                 .get(SUBJECT)
                 .writes()
                 .add(move.withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+    }
+
+    /** Undo u2 leaves a pending return, which overrides the EXPUNGE at 64 ms. */
+    private void addReturnAfterCutover() {
+        moveOutOfJunk();
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addDeletion(60);
+    }
+
+    /** Requires that INBOX is accepted only with the email if {@code isReturned}, and otherwise only without it. */
+    private void assertReturn(boolean isReturned, long readStart, String keyword) {
+        assertThat(isStateAccepted("INBOX", readStart, toMessage(3, keyword))).isEqualTo(isReturned);
+        assertThat(isStateAccepted("INBOX", readStart)).isEqualTo(!isReturned);
+    }
+
+    private boolean isStateAccepted(String folder, long start, Listing.Message... messages) {
+        replaceListings(folder, start, messages);
+        return runChecker(new MessageStateChecker()).isEmpty();
+    }
+
+    private List<Promise> checkFollowUps(String folder, long start, Listing.Message... messages) {
+        replaceListings(folder, start, messages);
+        return runChecker(new FollowUpChecker());
+    }
+
+    private static Listing.Message toFollowUp(long uid, String undoId) {
+        return new Listing.Message(uid, "M10" + uid, "Follow-up", Set.of("$UndoNotice"), null, undoId, true);
     }
 
     private void addFlagInArchive(String flag, long start, Write.BodyState bodyState) {
@@ -491,12 +627,17 @@ class CheckerTest {
     }
 
     private List<Promise> listBrokenPromises() {
+        return Stream.concat(Checker.SAFETY.stream(), Stream.of(new AvailabilityChecker()))
+                .flatMap(checker -> runChecker(checker).stream())
+                .toList();
+    }
+
+    private List<Promise> runChecker(Checker checker) {
         List<Promise> promises = new ArrayList<>();
-        Stream.concat(Checker.SAFETY.stream(), Stream.of(new AvailabilityChecker()))
-                .forEach(checker -> checker.check(
-                        mailbox,
-                        new Timelines(2, undos).restrictTo(mailbox.address()),
-                        violation -> promises.add(violation.promise())));
+        checker.check(
+                mailbox,
+                new Timelines(2, undos).restrictTo(mailbox.address()),
+                violation -> promises.add(violation.promise()));
         return promises;
     }
 
@@ -536,9 +677,13 @@ class CheckerTest {
     }
 
     private List<Promise> listBrokenPromisesWith(String folder, long start, Listing.Message... messages) {
+        replaceListings(folder, start, messages);
+        return listBrokenPromises();
+    }
+
+    private void replaceListings(String folder, long start, Listing.Message... messages) {
         mailbox.listings().clear();
         addListing(folder, start, messages);
-        return listBrokenPromises();
     }
 
     private static Listing.Message toMessage(long uid, String... flags) {
