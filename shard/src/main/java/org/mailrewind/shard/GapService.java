@@ -198,7 +198,9 @@ final class GapService {
         UndoState last = UndoRows.readState(state);
         for (ResolvedRepair repair : UndoRows.listCommitted(state)) {
             if (repair.getUndo() != last.getRepair().getUndo() || last.getStep() != UndoStep.UNDO_STEP_COMMIT) {
-                status.addUndos(toDirective(repair).setStep(UndoStep.UNDO_STEP_COMMIT));
+                status.addUndos(toDirective(repair)
+                        .setStep(UndoStep.UNDO_STEP_COMMIT)
+                        .addAllSkippedAddresses(repair.getSkippedAddressesList()));
             }
         }
         if (last.getSequence() != 0) {

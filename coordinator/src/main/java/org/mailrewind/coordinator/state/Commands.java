@@ -209,7 +209,7 @@ public final class Commands {
                 CatchUpStatus shard = command.getAdoptFromShard();
                 new TreeMap<>(shard.getSnapshotTimesMsMap()).forEach(catalog::adoptSnapshot);
                 LostUndos lostUndos = new LostUndos(state, origin);
-                shard.getUndosList().forEach(lostUndos::adoptDirective);
+                lostUndos.adoptDirectives(shard.getUndosList());
                 for (FilterScript filter : shard.getLaterFiltersList()) {
                     if (filter.getVersion() > States.getActiveFilter(state).getVersion()) {
                         id = catalog.addFilter(filter, filter.getUndo());

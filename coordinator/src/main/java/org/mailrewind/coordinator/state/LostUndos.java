@@ -33,7 +33,8 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         // A full list drops its oldest undos.
         return States.findUndo(state, directive.getUndo())
                 .map(undo -> undo.getState() != UndoState.UNDO_STATE_COMMITTED
-                        && (undo.getState() != UndoState.UNDO_STATE_COMMITTING || directive.getSequence() == 0))
+                        && (undo.getState() != UndoState.UNDO_STATE_COMMITTING
+                                || (directive.getSequence() == 0 && !UndoDirectives.isRunning(undo))))
                 .orElseGet(() -> state.getUndosCount() < UndoCommands.MAX_UNDO_COUNT
                         || directive.getUndo() > state.getUndos(0).getId());
     }
@@ -42,12 +43,20 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         return state.getUndosList().stream().mapToLong(Undo::getSequence).max().orElse(0);
     }
 
-    void adoptDirective(UndoDirective directive) {
-        if (!isLost(state, directive)) {
-            return;
-        }
+    /** Selects the lost directives first, because each adoption raises the last sequence above those that follow. */
+    void adoptDirectives(List<UndoDirective> directives) {
+        List<UndoDirective> lost = directives.stream()
+                .filter(directive -> isLost(state, directive))
+                .toList();
+        lost.forEach(this::adoptDirective);
+    }
+
+    private void adoptDirective(UndoDirective directive) {
         Optional<Undo> known = States.findUndo(state, directive.getUndo());
         Undo.Builder undo = known.map(Undo::toBuilder).orElseGet(() -> createUndo(directive));
+        if (directive.getStep() == UndoStep.UNDO_STEP_VERIFY && undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
+            return;
+        }
         // The gap leaves a number for the replay that a shard may need before the commit.
         long sequence = Math.max(Math.max(getLastSequence(state), directive.getSequence()) + 2, origin.getTimeMs());
         undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).setPaused(false).clearError().setStepStartedMs(origin.getTimeMs());
@@ -66,11 +75,7 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
                     .setError(LOSS
                             + ", which may include a change of its repair; check the repair, then run `undo replay`");
         }
-        // A finished commit keeps its place before the directives that a shard has got since.
-        if (directive.getSequence() != 0) {
-            undo.setSequence(sequence);
-        }
-        replaceUndo(undo.build());
+        replaceUndo(undo.setSequence(sequence).build());
     }
 
     /** Gives each adopted commit the filter version that it activated. That version does not supersede its own repair. */
@@ -115,9 +120,7 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
                     .setCommitStartedMs(
                             directive.getCommitStartedMs() != 0 ? directive.getCommitStartedMs() : origin.getTimeMs());
         }
-        if (directive.getSequence() == 0) {
-            undo.setState(UndoState.UNDO_STATE_COMMITTED).setStepPending(false).setFinishedMs(origin.getTimeMs());
-        } else if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+        if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
             undo.setState(UndoState.UNDO_STATE_COMMITTING)
                     .setStepPending(true)
                     .clearFinishedMs()

@@ -45,7 +45,7 @@ final class UndoCommands {
     }
 
     long open(OpenUndo request) {
-        Undo previous = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
+        Undo previous = findCurrentUndo().orElse(Undo.getDefaultInstance());
         if (previous.getId() != 0 && UndoTransitions.isOpen(previous.getState())) {
             throw Refusals.createConflict("undo " + Names.formatUndo(previous.getId()) + " is "
                     + Names.formatState(previous.getState()) + ", and one undo runs at a time; "
@@ -107,9 +107,15 @@ final class UndoCommands {
         store(undo.toBuilder().setNotice(NoticeCommands.applyChange(undo.getNotice(), change)));
     }
 
-    /** Returns the latest undo. Only a verification can address an earlier one, and only while no undo is open. */
+    /** Returns the latest undo, unless a commit that was adopted from a shard is unfinished before it. */
+    private Optional<Undo> findCurrentUndo() {
+        return States.findFirst(state.getUndosList(), undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
+                .or(() -> States.findLatestUndo(state));
+    }
+
+    /** Returns the current undo. Only a verification can address an earlier one, and only while no undo is open. */
     private Undo getTarget(ChangeUndo request) {
-        Undo latest = States.findLatestUndo(state)
+        Undo latest = findCurrentUndo()
                 .orElseThrow(
                         () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
         if (request.getAction() == UndoAction.UNDO_ACTION_VERIFY

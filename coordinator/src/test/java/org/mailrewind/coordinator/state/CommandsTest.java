@@ -711,6 +711,24 @@ class CommandsTest {
     }
 
     @Test
+    void adoptedCommitsAreRepeatedInOrder() {
+        bootstrapCluster();
+        UndoDirective.Builder commit = UndoDirective.newBuilder().setStep(UndoStep.UNDO_STEP_COMMIT);
+        CatchUpStatus status = CatchUpStatus.newBuilder()
+                .addUndos(commit.setUndo(1))
+                .addUndos(commit.setUndo(2))
+                .addUndos(UndoDirective.newBuilder().setUndo(1).setSequence(1).setStep(UndoStep.UNDO_STEP_VERIFY))
+                .build();
+        submit(Command.newBuilder().setAdoptFromShard(status));
+        submit(Command.newBuilder().setAdoptFromShard(status));
+
+        assertThat(States.findPendingUndo(state)).contains(state.getUndos(0));
+        assertThat(state.getUndos(1).getStepPending()).isTrue();
+        assertThat(state.getUndos(1).getSequence())
+                .isGreaterThan(state.getUndos(0).getSequence() + 1);
+    }
+
+    @Test
     void revertOfAnAdoptedCommitRestoresTheEarlierFilter() {
         bootstrapCluster();
         CoordinatorState survivor = state;

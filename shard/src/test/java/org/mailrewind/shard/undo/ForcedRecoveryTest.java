@@ -54,6 +54,23 @@ class ForcedRecoveryTest extends UndoFixture {
     }
 
     @Test
+    void repeatedCommitReturnsItsTotalsAfterAVerification() {
+        replayCancellation();
+        directive.setCommitStartedMs(1);
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        ControlRequest.Builder commit = ControlRequest.newBuilder().setDirectUndo(directive);
+        var expected = call(commit).getUndoProgress().getTotals();
+        verifyUndo();
+
+        commit.getDirectUndoBuilder().setSequence(directive.getSequence() + 2);
+        var progress = call(commit).getUndoProgress();
+
+        assertThat(expected.getVerbsReplayed()).isPositive();
+        assertThat(progress.getDone()).isTrue();
+        assertThat(progress.getTotals()).isEqualTo(expected);
+    }
+
+    @Test
     void recoveredShardAwaitsFeatureLevel3(@TempDir Path directory) throws IOException {
         ShardOptions options = ShardOptions.defaults(directory).withClusterFeatureLevel(() -> FeatureLevel.RELEASE_0_2);
         try (EmbeddedShard upgrading = new EmbeddedShard(options, service)) {

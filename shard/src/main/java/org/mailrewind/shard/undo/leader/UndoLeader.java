@@ -3,6 +3,7 @@ package org.mailrewind.shard.undo.leader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -11,10 +12,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.FinishStep;
+import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.rescan.ShardRescan;
@@ -79,7 +82,34 @@ public final class UndoLeader {
     /** Logs the directive if it is new. The future completes when the step ends or {@code wait_ms} has passed. */
     public CompletableFuture<UndoProgress> handleDirective(UndoDirective directive) {
         return CompletableFuture.supplyAsync(this::readState, leaderThread)
-                .thenCompose(state -> logIfNewer(directive, state))
+                .thenCompose(state -> findEarlierCommit(directive, state)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> runDirective(directive, state)));
+    }
+
+    /** Returns the result of a commit that another step has followed. A recovered coordinator repeats such a commit. */
+    private Optional<UndoProgress> findEarlierCommit(UndoDirective directive, UndoState state) {
+        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT
+                || (state.getStep() == UndoStep.UNDO_STEP_COMMIT
+                        && state.getRepair().getUndo() == directive.getUndo())) {
+            return Optional.empty();
+        }
+        try (ShardView view = shard.openView()) {
+            return Optional.ofNullable(UndoRows.findCommitted(view, directive.getUndo()))
+                    .map(ResolvedRepair::getCommitResults)
+                    .map(results -> UndoProgress.newBuilder()
+                            .setSequence(directive.getSequence())
+                            .setDone(true)
+                            .setMailboxesDone(results.getMailboxCount())
+                            .setMailboxesTotal(results.getMailboxCount())
+                            .setTotals(results.getTotals())
+                            .setNode(shard.getNodeAddress().toString())
+                            .build());
+        }
+    }
+
+    private CompletableFuture<UndoProgress> runDirective(UndoDirective directive, UndoState state) {
+        return logIfNewer(directive, state)
                 .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), leaderThread)
                 .thenComposeAsync(_ -> confirmIfBlocked(getProgress()), leaderThread);
     }

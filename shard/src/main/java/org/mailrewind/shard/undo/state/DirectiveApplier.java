@@ -155,18 +155,20 @@ public final class DirectiveApplier {
             long endPosition = reader.getPosition();
             transaction.pinHistory(
                     state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
-            UndoRows.writeCommitted(
-                    transaction,
-                    state.getRepair().toBuilder()
-                            .setCutoverEndPosition(endPosition)
-                            .setCommitStartedMs(state.getCommitStartedMs())
-                            .build());
-            deleteExpiredRepairs(transaction);
             discardSkippedStages(state, transaction);
             if (state.hasCommitPosition()) {
                 CutoverApplier.addResults(
                         transaction, Math.toIntExact(finish.getResults().getMailboxCount()), List.of());
             }
+            ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
+            if (state.getCommitStartedMs() != 0) {
+                committed
+                        .setCommitStartedMs(state.getCommitStartedMs())
+                        .setCommitResults(UndoRows.readResults(reader))
+                        .addAllSkippedAddresses(state.getSkippedAddressesList());
+            }
+            UndoRows.writeCommitted(transaction, committed.build());
+            deleteExpiredRepairs(transaction);
         } else {
             UndoRows.writeResults(transaction, finish.getResults());
         }
