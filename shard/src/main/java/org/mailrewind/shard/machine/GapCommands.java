@@ -30,7 +30,8 @@ record GapCommands(ShardWriter shard) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
         }
         if (isRecovery && command.getRenewsUidValidity()) {
-            undoApplier.apply(UndoCommand.newBuilder().setLossyGap(true).build().toByteString(), new ShardTransaction(shard));
+            undoApplier.apply(
+                    UndoCommand.newBuilder().setLossyGap(true).build().toByteString(), new ShardTransaction(shard));
         }
         return isRecovery || isRenewal;
     }

@@ -62,8 +62,11 @@ public final class ShardUndo {
                 followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
                 yield List.of();
             }
-            case LOSSY_GAP -> { DirectiveApplier.applyGap(transaction); yield List.of(); }
-case FINISH -> {
+            case LOSSY_GAP -> {
+                DirectiveApplier.applyGap(transaction);
+                yield List.of();
+            }
+            case FINISH -> {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
                 followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
                 yield List.of();
