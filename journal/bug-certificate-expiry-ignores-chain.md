@@ -1,6 +1,6 @@
 # `CertificateExpiring` looked only at the leaf certificate
 
-**Found by** an independent tester (a model), as a lead.
+**Found** on a list of untested leads, whose author is not recorded.
 
 **How it showed.** With a leaf that had 90 days left and an intermediate certificate that had 5, the expiry behind the metric was 90 days away.
 

@@ -1,6 +1,6 @@
 # The console hid why a mailbox was not repaired, and Retry dropped the notice's wording
 
-**Found by** an independent tester (a model), as leads.
+**Found** on a list of untested leads, whose author is not recorded.
 
 | How it showed | Cause | Fix | Test in `ConsoleIT` |
 | --- | --- | --- | --- |

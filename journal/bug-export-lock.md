@@ -1,6 +1,6 @@
 # Two exports could write to one directory
 
-**Found by** an independent tester (a model), as a lead from the source.
+**Found** on a list of untested leads, whose author is not recorded.
 
 **How it showed.** A second `mailbox export` ran to its end in the middle of a first. No damaged backup was reproduced.
 

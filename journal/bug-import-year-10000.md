@@ -1,6 +1,6 @@
 # An exported email with a date in the year 10000 could not be imported
 
-**Found by** an independent tester (a model), as a lead.
+**Found** on a list of untested leads, whose author is not recorded.
 
 **How it showed.** `APPEND` accepts `31-Dec-9999 23:59:59 -1800`. The import of that mailbox's backup listed the email as a failure.
 
