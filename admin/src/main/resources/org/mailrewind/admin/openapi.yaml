@@ -662,7 +662,7 @@ components:
     Operation:
       properties:
         operation_id: {type: string, examples: [op3]}
-        kind: {enum: [purge, delete-mailbox]}
+        kind: {enum: [purge, delete-mailbox, unknown]}
         time: {type: string}
         actor: {type: string}
         mailbox: {type: [string, "null"]}

@@ -3,6 +3,7 @@ package org.mailrewind.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,9 @@ import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Gap;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
@@ -30,7 +33,9 @@ import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
+import org.mailrewind.store.OperatorChanges;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredOperation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +53,11 @@ final class GapService {
 
     /** This many scripts of the largest size fill less than half of the coordinator's largest command. */
     private static final int MAX_REPORTED_FILTER_COUNT = 20;
+
+    private static final int MAX_REPORTED_OPERATION_COUNT = 10_000;
+
+    /** A quarter of the coordinator's largest command. */
+    private static final int MAX_REPORTED_OPERATION_BYTES = 2 << 20;
 
     private final ShardReplica replica;
     private final Proposer gapProposer;
@@ -211,6 +221,7 @@ final class GapService {
                     .addAllSkippedAddresses(last.getSkippedAddressesList()));
         }
         addOmittedSnapshots(state, request, status);
+        status.addAllOperations(listOperations(state));
         for (ShardReader.StoredFilter filter :
                 state.listFiltersAfter(request.getActiveFilter().getVersion(), MAX_REPORTED_FILTER_COUNT)) {
             status.addLaterFilters(FilterScript.newBuilder()
@@ -219,6 +230,33 @@ final class GapService {
                     .setUndo(filter.undo()));
         }
         return ControlResponse.newBuilder().setCatchUp(status).build();
+    }
+
+    /** A coordinator that has lost an operation would refuse to cancel it. */
+    private static List<ShardOperation> listOperations(ShardReader state) {
+        List<ShardOperation> latestFirst = new ArrayList<>();
+        long sizeBytes = 0;
+        for (var entry : OperatorChanges.listRetainedOperations(state, MAX_REPORTED_OPERATION_COUNT)
+                .reversed()
+                .entrySet()) {
+            if (entry.getValue().removedCount() > 0 && sizeBytes < MAX_REPORTED_OPERATION_BYTES) {
+                latestFirst.add(describeOperation(state, entry.getKey(), entry.getValue()));
+                sizeBytes += latestFirst.getLast().getSerializedSize();
+            }
+        }
+        return latestFirst.reversed();
+    }
+
+    private static ShardOperation describeOperation(ShardReader state, long id, StoredOperation stored) {
+        ShardOperation request = UndoRows.parse(ShardOperation.parser(), stored.request());
+        long firstVerbMs = state.findTimeAfter(stored.startPosition() + 1) - 1;
+        PurgeRequest purge = request.getPurge();
+        return request.toBuilder()
+                .setId(id)
+                .setRewindTimeMs(purge.hasAcceptedMs() ? Math.min(purge.getAcceptedMs(), firstVerbMs) : firstVerbMs)
+                .setMessagesRemoved(request.hasDeleteMailbox() ? 0 : stored.removedCount())
+                .setIsFinished(stored.finished())
+                .build();
     }
 
     /** Skipped UIDs cannot tell a client that a message which it saw expunged or moved is back. */

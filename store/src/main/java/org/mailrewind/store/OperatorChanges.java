@@ -46,6 +46,23 @@ public final class OperatorChanges {
         return bytesByPosition;
     }
 
+    /** Returns the latest {@code limit} operations that began at the horizon or later, by id. */
+    public static SortedMap<Long, StoredOperation> listRetainedOperations(ShardReader shard, int limit) {
+        TreeMap<Long, StoredOperation> operationsById = new TreeMap<>();
+        try (Cursor operations = shard.rows.scan(META, Keys.of(Keys.OPERATION, 0), Keys.getEnd(Keys.OPERATION))) {
+            while (operations.next()) {
+                StoredOperation operation = StoredOperation.decode(operations.getValue());
+                if (operation.started() && operation.startPosition() >= shard.getHorizonPosition()) {
+                    operationsById.put(new Decoder(operations.getKey(), 1).readOrdered(), operation);
+                }
+                if (operationsById.size() > limit) {
+                    operationsById.pollFirstEntry();
+                }
+            }
+        }
+        return operationsById;
+    }
+
     /** Returns whether a purge or a mailbox deletion began at {@code minPosition} or later, whatever it removed here. */
     public static boolean hasOperationSince(ShardReader shard, long minPosition) {
         try (Cursor operations = shard.rows.scan(META, Keys.of(Keys.OPERATION, 0), Keys.getEnd(Keys.OPERATION))) {

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -10,18 +11,24 @@ import org.mailrewind.store.kv.Encoder;
  * @param started whether {@code startPosition} is set; release 0.1.0 stored only {@code removedCount}
  * @param startPosition the operation affects no message that arrived after this position
  * @param finished the operation has no further effect
+ * @param request from feature level 3, the serialized request, for a coordinator that loses its record; otherwise empty
  */
-public record StoredOperation(long removedCount, boolean started, long startPosition, boolean finished) {
-    public StoredOperation startAt(long position) {
-        return started ? this : new StoredOperation(removedCount, true, position, false);
+public record StoredOperation(
+        long removedCount, boolean started, long startPosition, boolean finished, ByteString request) {
+    public StoredOperation(long removedCount, boolean started, long startPosition, boolean finished) {
+        this(removedCount, started, startPosition, finished, ByteString.EMPTY);
+    }
+
+    public StoredOperation startAt(long position, ByteString firstRequest) {
+        return started ? this : new StoredOperation(removedCount, true, position, false, firstRequest);
     }
 
     public StoredOperation addRemoved(int count) {
-        return new StoredOperation(removedCount + count, started, startPosition, finished);
+        return new StoredOperation(removedCount + count, started, startPosition, finished, request);
     }
 
     public StoredOperation finish() {
-        return new StoredOperation(removedCount, true, startPosition, true);
+        return new StoredOperation(removedCount, true, startPosition, true, request);
     }
 
     static StoredOperation decode(byte @Nullable [] value) {
@@ -31,12 +38,14 @@ public record StoredOperation(long removedCount, boolean started, long startPosi
         Decoder in = new Decoder(value);
         long removedCount = in.readVarint();
         return in.hasRemaining()
-                ? new StoredOperation(removedCount, true, in.readVarint(), in.readBoolean())
+                ? new StoredOperation(
+                        removedCount, true, in.readVarint(), in.readBoolean(), ByteString.copyFrom(in.readRemaining()))
                 : new StoredOperation(removedCount, false, 0, false);
     }
 
     byte[] encode() {
         Encoder out = new Encoder().putVarint(removedCount);
-        return (started ? out.putVarint(startPosition).putBoolean(finished) : out).build();
+        return (started ? out.putVarint(startPosition).putBoolean(finished).putRaw(request.toByteArray()) : out)
+                .build();
     }
 }

@@ -143,12 +143,20 @@ public record OperationRoutes(Backend backend) {
                 : operation.getDeleteMailbox().getAddress();
     }
 
+    private static String formatKind(Operation operation) {
+        return switch (operation.getKindCase()) {
+            case PURGE -> "purge";
+            case DELETE_MAILBOX -> "delete-mailbox";
+            case KIND_NOT_SET -> "unknown";
+        };
+    }
+
     private static ObjectNode describeOperation(Operation operation, List<Long> cancellingUndos) {
         PurgeRequest purge = operation.getPurge();
 
         return describeOrigin(operation.getOrigin())
                 .put("operation_id", Names.formatOperation(operation.getId()))
-                .put("kind", operation.hasPurge() ? "purge" : "delete-mailbox")
+                .put("kind", formatKind(operation))
                 .put("mailbox", Json.toNullIfEmpty(getMailboxAddress(operation)))
                 .put("folder", Json.toNullIfEmpty(purge.getFolder()))
                 .put("received_before", operation.hasPurge() ? formatAgeLimit(purge) : null)

@@ -78,6 +78,9 @@ export function describeScope({ mailboxes, domains }) {
 
 /** @param {Operation} operation */
 export function describeOperation(operation) {
+  if (operation.kind === "unknown") {
+    return "Purge or mailbox deletion";
+  }
   return operation.kind === "purge"
     ? `Purge of ${operation.folder} in ${operation.mailbox ?? "every mailbox"}: ` +
         formatQuantity(operation.messages_removed, "message")

@@ -27,7 +27,7 @@
  */
 
 /**
- * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox", time: string, actor: string,
+ * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox" | "unknown", time: string, actor: string,
  *   mailbox: string | null, folder: string | null, messages_removed: number, rewind_point: string,
  *   cancelled_by: string[]}} Operation
  */

@@ -16,6 +16,7 @@ import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.state.LostDirectives;
+import org.mailrewind.coordinator.state.LostOperations;
 import org.mailrewind.coordinator.state.LostUndos;
 import org.mailrewind.coordinator.state.States;
 import org.slf4j.Logger;
@@ -79,7 +80,7 @@ final class CatchUpTask implements ShardTask {
     }
 
     private Next onStatus(CatchUpStatus status) {
-        lastStatus = status;
+        lastStatus = status.toBuilder().setShard(shard).build();
         if (!status.getAwaitsUndos()) {
             return Next.NOTHING;
         }
@@ -131,7 +132,11 @@ final class CatchUpTask implements ShardTask {
                 .filter(directive -> LostUndos.isLost(state, directive))
                 .forEach(lost::addUndos);
         state.getSnapshotsList().forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
-        return lost.getSnapshotTimesMsCount() > 0 || lost.getLaterFiltersCount() > 0 || lost.getUndosCount() > 0
+        lost.clearOperations().addAllOperations(LostOperations.listLost(state, lastStatus));
+        return lost.getSnapshotTimesMsCount() > 0
+                        || lost.getOperationsCount() > 0
+                        || lost.getLaterFiltersCount() > 0
+                        || lost.getUndosCount() > 0
                 ? Command.newBuilder().setAdoptFromShard(lost)
                 : null;
     }

@@ -208,6 +208,7 @@ public final class Commands {
             case ADOPT_FROM_SHARD -> {
                 CatchUpStatus shard = command.getAdoptFromShard();
                 new TreeMap<>(shard.getSnapshotTimesMsMap()).forEach(catalog::adoptSnapshot);
+                LostOperations.adoptOperations(state, shard);
                 LostUndos lostUndos = new LostUndos(state, origin);
                 lostUndos.adoptDirectives(shard.getUndosList());
                 for (FilterScript filter : shard.getLaterFiltersList()) {

@@ -28,6 +28,7 @@ import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.placement.InitialTopology;
@@ -40,6 +41,7 @@ import org.mailrewind.coordinator.proto.FilterForecast;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.SetNotice;
@@ -749,6 +751,31 @@ class CommandsTest {
                 UNDO_GOAL_COMMIT, START, Repair.newBuilder().addRevertedUndos(1).build()));
 
         assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
+    }
+
+    @Test
+    void adoptedPurgeCountsEachShardOnceAndCanBeCancelled() {
+        bootstrapCluster();
+        long laterId = submit(Command.newBuilder().setRecoveryEpoch(1).setPurge(PurgeRequest.getDefaultInstance()));
+        ShardOperation.Builder part = ShardOperation.newBuilder()
+                .setId(1)
+                .setPurge(PurgeRequest.newBuilder().setFolder("INBOX"))
+                .setMessagesRemoved(3)
+                .setIsFinished(true);
+        for (int shard : List.of(0, 1, 1)) {
+            submit(Command.newBuilder()
+                    .setAdoptFromShard(CatchUpStatus.newBuilder()
+                            .setShard(shard)
+                            .addOperations(part.setRewindTimeMs(5_000 + shard))));
+        }
+
+        assertThat(state.getOperationsList()).extracting(Operation::getId).containsExactly(1L, laterId);
+        assertThat(state.getOperations(0).getMessagesRemoved()).isEqualTo(6);
+        assertThat(state.getOperations(0).getRewindTimeMs()).isEqualTo(5_000);
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                Repair.newBuilder().addCancelledOperations(1).build()));
     }
 
     @Test

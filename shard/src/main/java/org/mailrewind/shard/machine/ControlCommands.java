@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.SetAlias;
+import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
@@ -50,8 +51,15 @@ final class ControlCommands {
 
     ControlResponse startPurge(PurgeRequest request) {
         long id = request.getOperationId();
-        shard.putOperation(id, shard.getOperation(id).startAt(Points.resolvePurgeStart(shard, request)));
+        ByteString encoded = encodeRequest(ShardOperation.newBuilder().setPurge(request));
+        shard.putOperation(id, shard.getOperation(id).startAt(Points.resolvePurgeStart(shard, request), encoded));
         return ControlResponse.getDefaultInstance();
+    }
+
+    private ByteString encodeRequest(ShardOperation.Builder request) {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                ? request.build().toByteString()
+                : ByteString.EMPTY;
     }
 
     ControlResponse purge(PurgeMessages command) {
@@ -145,7 +153,9 @@ final class ControlCommands {
         StoredOperation operation = shard.getOperation(request.getOperationId());
         if (!operation.finished()) {
             operation = operation
-                    .startAt(shard.getPosition())
+                    .startAt(
+                            shard.getPosition(),
+                            encodeRequest(ShardOperation.newBuilder().setDeleteMailbox(request)))
                     .addRemoved(deleteMailbox(request) ? 1 : 0)
                     .finish();
             shard.putOperation(request.getOperationId(), operation);

@@ -6,12 +6,16 @@ import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
@@ -68,6 +72,31 @@ class ForcedRecoveryTest extends UndoFixture {
         assertThat(expected.getVerbsReplayed()).isPositive();
         assertThat(progress.getDone()).isTrue();
         assertThat(progress.getTotals()).isEqualTo(expected);
+    }
+
+    @Test
+    void reportedOperationsCanBeCancelledFromTheirRewindTime() {
+        deliverEmail("invoice");
+        PurgeRequest purge = PurgeRequest.newBuilder()
+                .setOperationId(1)
+                .setFolder("INBOX")
+                .setReceivedBeforeMs(Long.MAX_VALUE)
+                .build();
+        call(ControlRequest.newBuilder().setPurge(purge));
+        DeleteMailboxRequest deletion = DeleteMailboxRequest.newBuilder()
+                .setOperationId(2)
+                .setAddress(ADDRESS)
+                .build();
+        call(ControlRequest.newBuilder().setDeleteMailbox(deletion));
+
+        List<ShardOperation> operations = requestCatchUp(true).getOperationsList();
+
+        assertThat(operations).extracting(ShardOperation::getMessagesRemoved).containsExactly(1L, 0L);
+        assertThat(operations.getFirst().getPurge()).isEqualTo(purge);
+        assertThat(operations.getLast().getDeleteMailbox()).isEqualTo(deletion);
+        directive.getRewindPointBuilder().setTimeMs(operations.getFirst().getRewindTimeMs());
+        runUndo(Repair.newBuilder().addCancelledOperations(1).addCancelledOperations(2));
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
     @Test
