@@ -61,7 +61,7 @@ final class TestShard implements AutoCloseable {
     private final Path directory;
     private Database database;
     private ShardStateMachine machine;
-    private Function<ShardTransaction, Object> undoCommand;
+    private Function<ShardTransaction, Object> undoCommand = _ -> List.of();
 
     TestShard(Path directory) throws IOException {
         this(directory, 32 << 20);
