@@ -132,7 +132,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the source of a filter that this shard activated, or an empty script for version 0. */
     public String getFilterSource(long version) {
         byte[] value = rows.get(META, Keys.of(Keys.FILTER, version));
-        return value == null ? "" : decodeFilter(version, value).source();
+        return value == null ? "" : decodeFilter(version, new Decoder(value)).source();
     }
 
     /** Returns the latest {@code limit} filters above {@code version}, oldest first. */
@@ -140,7 +140,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         List<StoredFilter> filters = new ArrayList<>();
         try (Cursor cursor = rows.scan(META, Keys.of(Keys.FILTER, version + 1), Keys.getEnd(Keys.FILTER))) {
             while (cursor.next()) {
-                filters.add(decodeFilter(new Decoder(cursor.getKey(), 1).readOrdered(), cursor.getValue()));
+                filters.add(
+                        decodeFilter(new Decoder(cursor.getKey(), 1).readOrdered(), new Decoder(cursor.getValue())));
                 if (filters.size() > limit) {
                     filters.removeFirst();
                 }
@@ -149,8 +150,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return filters;
     }
 
-    private static StoredFilter decodeFilter(long version, byte[] value) {
-        Decoder in = new Decoder(value);
+    private static StoredFilter decodeFilter(long version, Decoder in) {
         in.readVarint();
         return new StoredFilter(version, in.readString(), in.hasRemaining() ? in.readVarint() : 0);
     }
@@ -158,6 +158,18 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the position at which this filter version, or else the first later one, was activated. */
     public OptionalLong findFilterPosition(long version) {
         return version == 0 ? OptionalLong.of(0) : findFirstPosition(Keys.FILTER, version);
+    }
+
+    /** Returns the end of the gap after which the activation at {@link #findFilterPosition} was repeated, if it was. */
+    public OptionalLong findFilterGapPosition(long version) {
+        try (Cursor cursor = rows.scan(META, Keys.of(Keys.FILTER, version), Keys.getEnd(Keys.FILTER))) {
+            if (!cursor.next()) {
+                return OptionalLong.empty();
+            }
+            Decoder in = new Decoder(cursor.getValue());
+            decodeFilter(version, in);
+            return in.hasRemaining() ? OptionalLong.of(in.readVarint()) : OptionalLong.empty();
+        }
     }
 
     public OptionalLong findSnapshotPosition(String name) {

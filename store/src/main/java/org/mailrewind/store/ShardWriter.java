@@ -264,7 +264,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
             Encoder row = encodePosition().putString(source);
-            if (undo != 0) {
+            if (counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER) {
+                row.putVarint(undo).putVarint(getLastGapEndPosition());
+            } else if (undo != 0) {
                 row.putVarint(undo);
             }
             buffer.put(META, Keys.of(Keys.FILTER, version), row.build());

@@ -4,11 +4,12 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records a snapshot on every shard. */
-record SnapshotTask(String name, Environment environment) implements ShardTask {
+record SnapshotTask(Snapshot snapshot, Environment environment) implements ShardTask {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotTask.class);
 
     @Override
@@ -18,7 +19,10 @@ record SnapshotTask(String name, Environment environment) implements ShardTask {
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
-        return ControlRequest.newBuilder().setCreateSnapshot(name);
+        ControlRequest.Builder request = ControlRequest.newBuilder().setCreateSnapshot(snapshot.getName());
+        return snapshot.getIsAdopted()
+                ? request.setAdoptedSnapshotMs(snapshot.getOrigin().getTimeMs())
+                : request;
     }
 
     @Override
@@ -28,12 +32,12 @@ record SnapshotTask(String name, Environment environment) implements ShardTask {
 
     @Override
     public Next onRefusal(int shard, RefusedException refusal) {
-        LOG.warn("Shard {} refused snapshot {}: {}", shard, name, refusal.getMessage());
+        LOG.warn("Shard {} refused snapshot {}: {}", shard, snapshot.getName(), refusal.getMessage());
         return Next.POLL;
     }
 
     @Override
     public Command.Builder createResult() {
-        return Command.newBuilder().setSnapshotRecorded(name);
+        return Command.newBuilder().setSnapshotRecorded(snapshot.getName());
     }
 }

@@ -53,7 +53,7 @@ final class TaskSet {
         for (Snapshot snapshot : state.getSnapshotsList()) {
             if (snapshot.getCompletedMs() == 0) {
                 String name = snapshot.getName();
-                require(requiredKeys, new Key.OfSnapshot(name), () -> new SnapshotTask(name, environment));
+                require(requiredKeys, new Key.OfSnapshot(name), () -> new SnapshotTask(snapshot, environment));
             }
         }
         for (Operation operation : state.getOperationsList()) {

@@ -84,6 +84,7 @@ final class Catalog {
         if (States.findSnapshot(state, name).isEmpty() && state.getSnapshotsCount() < MAX_SNAPSHOT_COUNT) {
             state.addSnapshots(Snapshot.newBuilder()
                     .setName(name)
+                    .setIsAdopted(true)
                     .setOrigin(origin.toBuilder().setActor("recovery").setTimeMs(timeMs)));
         }
     }

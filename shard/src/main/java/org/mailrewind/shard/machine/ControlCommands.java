@@ -37,7 +37,7 @@ final class ControlCommands {
         ControlResponse.Builder response = ControlResponse.newBuilder();
         switch (request.getOperationCase()) {
             case ACTIVATE_FILTER -> new ShardTransaction(shard).activateFilter(request.getActivateFilter());
-            case CREATE_SNAPSHOT -> shard.createSnapshot(request.getCreateSnapshot());
+            case CREATE_SNAPSHOT -> shard.createSnapshot(request.getCreateSnapshot(), getSnapshotPosition(request));
             case RESOLVE_POINT -> response.setPosition(Points.resolve(shard, request.getResolvePoint()));
             case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
@@ -47,6 +47,14 @@ final class ControlCommands {
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a logged operation");
         }
         return response.build();
+    }
+
+    private long getSnapshotPosition(ControlRequest request) {
+        return request.hasAdoptedSnapshotMs()
+                ? Math.max(
+                        shard.getLastGapEndPosition(),
+                        shard.getPositionBefore(Math.max(shard.getHorizonMs(), request.getAdoptedSnapshotMs())))
+                : shard.getPosition();
     }
 
     ControlResponse startPurge(PurgeRequest request) {

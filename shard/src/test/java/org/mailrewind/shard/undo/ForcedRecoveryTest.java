@@ -9,10 +9,13 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.ShardOperation;
@@ -21,6 +24,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.store.ShardView;
 
 class ForcedRecoveryTest extends UndoFixture {
     private static final String CLIENT = "192.0.2.66";
@@ -55,6 +59,98 @@ class ForcedRecoveryTest extends UndoFixture {
         commitAfterRecovery();
 
         assertThat(hasFolder("Later")).isFalse();
+    }
+
+    @Test
+    void lostCommitEndsAtTheFirstOfTwoRecoveries() {
+        replayCancellation();
+        directive.setCommitStartedMs(1);
+        shard.forceRecovery();
+        call(Requests.createFolder("Between").setClientAddress(CLIENT));
+
+        commitAfterRecovery();
+
+        assertThat(hasFolder("Between")).isTrue();
+    }
+
+    @Test
+    void lostCommitAllowsForClockSkew() {
+        replayCancellation();
+        recoverAndCatchUp();
+        try (ShardView view = engine.context.openView()) {
+            directive.setCommitStartedMs(view.listGaps().getLast().timeMs() + 500);
+        }
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @Test
+    void commitOfACatchUpEndsAtTheRecoveryDespiteAWrongClock() {
+        replayCancellation();
+        shard.forceRecovery();
+        requestCatchUp(false);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        directive
+                .setStep(UndoStep.UNDO_STEP_COMMIT)
+                .setSequence(directive.getSequence() + 1)
+                .setCommitStartedMs(Long.MAX_VALUE);
+
+        call(ControlRequest.newBuilder().setIsCatchUp(true).setDirectUndo(directive));
+        requestCatchUp(true);
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, INBOX", "false, Junk"})
+    void lostFilterRepairDecidesLaterMailOnlyIfItReplacesTheActiveFilter(boolean hasScope, String expectedFolder) {
+        deliverEmail("earlier");
+        if (hasScope) {
+            directive.getScopeBuilder().addAddresses(ADDRESS);
+        }
+        directive.setCommitStartedMs(1);
+        recoverAndCatchUp();
+        deliverEmail("later");
+
+        runUndo(createFilterRepair("fileinto \"Junk\";"));
+
+        assertThat(listMessages()).containsExactlyInAnyOrder("Junk: earlier", expectedFolder + ": later");
+    }
+
+    @Test
+    void cancellationUntilALostFilterEndsAtTheRecovery() {
+        call(Requests.createFolder("Cancelled").setClientAddress(CLIENT));
+        shard.forceRecovery();
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        assignFilterVersion("keep;");
+        call(ControlRequest.newBuilder().setCatchUp(CatchUp.newBuilder().setActiveFilter(directive.getActiveFilter())));
+        requestCatchUp(true);
+
+        runUndo(Repair.newBuilder()
+                .addCancelledClients(CLIENT)
+                .setUntil(Point.newBuilder().setFilterVersion(1)));
+
+        assertThat(hasFolder("Cancelled")).isFalse();
+        assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @Test
+    void cancellationUntilAnAdoptedSnapshotEndsAtTheRecovery() {
+        call(Requests.createFolder("Cancelled").setClientAddress(CLIENT));
+        recoverAndCatchUp();
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        call(ControlRequest.newBuilder().setCreateSnapshot("lost").setAdoptedSnapshotMs(1));
+
+        runUndo(Repair.newBuilder()
+                .addCancelledClients(CLIENT)
+                .setUntil(Point.newBuilder().setSnapshot("lost")));
+
+        assertThat(hasFolder("Cancelled")).isFalse();
+        assertThat(hasFolder("Later")).isTrue();
     }
 
     @Test
@@ -118,10 +214,14 @@ class ForcedRecoveryTest extends UndoFixture {
         replayUndo(Repair.newBuilder().addCancelledClients(CLIENT));
     }
 
-    private void commitAfterRecovery() {
+    private void recoverAndCatchUp() {
         shard.forceRecovery();
         requestCatchUp(false);
         requestCatchUp(true);
+    }
+
+    private void commitAfterRecovery() {
+        recoverAndCatchUp();
         call(Requests.createFolder("Later").setClientAddress(CLIENT));
         runStep(UndoStep.UNDO_STEP_COMMIT);
         verifyUndo();

@@ -7,6 +7,7 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
@@ -25,12 +26,16 @@ import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.ShardReader;
 
 /** The transitions of a shard's {@link UndoState}. Deterministic; runs on the apply thread of every replica. */
 public final class DirectiveApplier {
     /** Keys the history pin of the step in progress. A committed undo's pin has the undo's number. */
     private static final long STEP_PIN = 0;
+
+    /** The coordinator's time and a shard's differ by less. */
+    private static final long MAX_CLOCK_SKEW_MS = 1000;
 
     private DirectiveApplier() {}
 
@@ -124,25 +129,47 @@ public final class DirectiveApplier {
         ShardReader reader = transaction.getReader();
         UndoState state = UndoRows.readState(reader);
         if (state.getStep() == UNDO_STEP_COMMIT && !state.getDone()) {
-            ResolvedRepair repair = endRangeAtLoss(state.getRepair(), 0, reader);
+            ResolvedRepair repair =
+                    endRangeAtLoss(state.getRepair(), reader.listGaps().getLast());
             UndoRows.writeState(transaction, state.toBuilder().setRepair(repair).build());
         }
     }
 
     /**
-     * Ends the range of a repair that cancels clients at the shard's last lossy recovery since {@code commitStartedMs}. The
-     * lost entries may have finished that commit, and the clients' later writes must stay.
+     * Returns the first lossy recovery since {@code commitStartedMs}. A commit that arrives during a catch-up has been lost
+     * in the last gap, whatever time the survivor's clock has given that gap.
      */
-    private static ResolvedRepair endRangeAtLoss(ResolvedRepair repair, long commitStartedMs, ShardReader reader) {
-        return reader.listGaps().reversed().stream()
-                .filter(gap -> repair.getRepair().getCancelledClientsCount() > 0
-                        && gap.renewsUidValidity()
-                        && gap.timeMs() >= commitStartedMs)
-                .findFirst()
-                .filter(gap -> !repair.hasUntilPosition() || gap.startPosition() < repair.getUntilPosition())
-                .map(gap ->
-                        repair.toBuilder().setUntilPosition(gap.startPosition()).build())
-                .orElse(repair);
+    private static Optional<HistoryGap> findFirstLoss(long commitStartedMs, ShardReader reader) {
+        List<HistoryGap> gaps = reader.listGaps();
+        boolean isCatchUp = reader.getCatchUpStage() != HistoryGap.CatchUpStage.COMPLETE;
+        return gaps.stream()
+                .filter(HistoryGap::renewsUidValidity)
+                .filter(gap -> gap.timeMs() >= commitStartedMs - MAX_CLOCK_SKEW_MS
+                        || (isCatchUp && gap.equals(gaps.getLast())))
+                .findFirst();
+    }
+
+    /**
+     * Ends the ranges of a commit at {@code gap}, because the lost entries may have finished it. A filter that every mailbox
+     * has replaced is the exception: its range still includes the deliveries that the shard's outdated version has decided since.
+     */
+    private static ResolvedRepair endRangeAtLoss(ResolvedRepair resolved, HistoryGap gap) {
+        Repair repair = resolved.getRepair();
+        long position = gap.startPosition();
+        ResolvedRepair.Builder ended =
+                resolved.toBuilder().setRescanEndPosition(Math.min(resolved.getRescanEndPosition(), position));
+        if (repair.getCancelledClientsCount() > 0
+                && (!resolved.hasClientUntilPosition() || position < resolved.getClientUntilPosition())) {
+            ended.setClientUntilPosition(position);
+        }
+        boolean endsAtVersion = resolved.getScope().equals(UndoScope.getDefaultInstance())
+                && (!repair.hasUntil() || repair.getUntil().hasFilterVersion());
+        if (repair.hasFilterSource()
+                && !endsAtVersion
+                && (!resolved.hasUntilPosition() || position < resolved.getUntilPosition())) {
+            ended.setUntilPosition(position);
+        }
+        return ended.build();
     }
 
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
@@ -242,9 +269,14 @@ public final class DirectiveApplier {
         if (isNewRepair) {
             resolved.setRepair(repair)
                     .setSincePosition(repair.hasSince() ? resolvePoint.applyAsLong(repair.getSince()) : 0)
-                    .clearUntilPosition();
+                    .clearUntilPosition()
+                    .clearClientUntilPosition();
             if (repair.hasUntil()) {
                 resolved.setUntilPosition(resolvePoint.applyAsLong(repair.getUntil()));
+            }
+            if (repair.getCancelledClientsCount() > 0 && repair.getUntil().hasFilterVersion()) {
+                reader.findFilterGapPosition(repair.getUntil().getFilterVersion())
+                        .ifPresent(resolved::setClientUntilPosition);
             }
             repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
             resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
@@ -287,7 +319,9 @@ public final class DirectiveApplier {
         }
         return directive.getCommitStartedMs() == 0
                 ? current.getRepair()
-                : endRangeAtLoss(current.getRepair(), directive.getCommitStartedMs(), reader);
+                : findFirstLoss(directive.getCommitStartedMs(), reader)
+                        .map(gap -> endRangeAtLoss(current.getRepair(), gap))
+                        .orElse(current.getRepair());
     }
 
     private static ResolvedRepair getCommittedRepair(long undo, ShardReader reader) {

@@ -165,9 +165,12 @@ public final class ShardPlan {
 
     private static Repair toRepair(ResolvedRepair resolved) {
         var requested = resolved.getRepair();
-        PositionRange range = new PositionRange(
-                resolved.getSincePosition(),
-                resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE);
+        long untilPosition = resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE;
+        PositionRange range = new PositionRange(resolved.getSincePosition(), untilPosition);
+        PositionRange clientRange = resolved.hasClientUntilPosition()
+                ? new PositionRange(
+                        resolved.getSincePosition(), Math.min(untilPosition, resolved.getClientUntilPosition()))
+                : range;
         return new Repair(
                 resolved.getUndo(),
                 resolved.getRewindPosition(),
@@ -177,7 +180,7 @@ public final class ShardPlan {
                 requested.getCancelledClientsList().stream()
                         .map(ClientAddresses::encode)
                         .collect(Collectors.toSet()),
-                range,
+                clientRange,
                 Set.copyOf(requested.getRevertedUndosList()),
                 requested.hasRescan() ? getRescanRange(resolved) : null);
     }

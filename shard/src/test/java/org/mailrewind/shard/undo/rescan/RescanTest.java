@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -107,6 +108,22 @@ class RescanTest {
                 .map(request -> Set.copyOf(request.get("Rcpt")))
                 .containsExactlyInAnyOrder(Set.of(ANN, BOB), Set.of(BOB));
         assertThat(requests.getFirst().getFirst("IP")).isEqualTo("192.0.2.1");
+    }
+
+    @Test
+    void lostCommitChangesNoDeliveryAfterTheRecovery() {
+        deliver(ANN, RECEIVED, "before the recovery");
+        shard.forceRecovery();
+        for (boolean isComplete : List.of(false, true)) {
+            CatchUp.Builder catchUp = CatchUp.newBuilder().setIsComplete(isComplete);
+            shard.call(ControlRequest.newBuilder().setCatchUp(catchUp).build(), Duration.ofMinutes(1))
+                    .join();
+        }
+        deliver(ANN, RECEIVED, "after the recovery");
+        directive.setCommitStartedMs(1);
+        setRepair(createRescan(""));
+
+        assertThat(listMoves(commit())).containsExactly("1 from Junk to INBOX");
     }
 
     @Test
