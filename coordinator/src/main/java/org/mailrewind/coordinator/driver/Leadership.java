@@ -113,9 +113,9 @@ final class Leadership {
         return delay.thenCompose(_ -> logOperatorCommand(command));
     }
 
-    /** Returns the number of shards that the latest undo waits for, as {@code undo status} lists them. */
+    /** Returns the number of shards that the current undo waits for, as {@code undo status} lists them. */
     int countBlockedShards() {
-        return States.findLatestUndo(environment.state().get())
+        return States.findCurrentUndo(environment.state().get())
                 .map(tasks::addProgress)
                 .map(undo -> undo.getFinishedMs() == 0
                         ? undo.getSummary().getBlockedShardsCount()

@@ -41,7 +41,7 @@ final class Queries {
                                 ? state.getUndosList().stream()
                                         .map(Queries::abridge)
                                         .toList()
-                                : toList((id == 0 ? States.findLatestUndo(state) : States.findUndo(state, id))
+                                : toList((id == 0 ? States.findCurrentUndo(state) : States.findUndo(state, id))
                                         .map(undo -> RepairFilters.addForecast(state, undo))));
             case SUBJECT_AUDIT -> result.addAllAuditEntries(state.getAuditEntriesList());
             case SUBJECT_TOPOLOGY -> result.setTopology(state.getTopology());

@@ -4,15 +4,19 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.NodeProgress;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
@@ -20,6 +24,7 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.FeatureLevel;
 
 /** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
 final class UndoTask implements ShardTask {
@@ -40,6 +45,14 @@ final class UndoTask implements ShardTask {
     private final BitSet refusingShards = new BitSet();
 
     private final BitSet replayingShards = new BitSet();
+
+    /** The shards whose last request may have overtaken an adopted snapshot or filter version. */
+    private final BitSet shardsAwaitingPoints = new BitSet();
+
+    /** The shards that can never repeat a lost commit, and those that no longer have its totals. */
+    private final BitSet expiredShards = new BitSet();
+
+    private final BitSet shardsWithoutTotals = new BitSet();
     private String refusal = "";
 
     UndoTask(Undo undo, Environment environment) {
@@ -69,6 +82,7 @@ final class UndoTask implements ShardTask {
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
+        shardsAwaitingPoints.set(shard, replayingShards.get(shard) && hasPendingPoints());
         return replayingShards.get(shard)
                 ? ControlRequest.newBuilder()
                         .setDirectUndo(
@@ -88,6 +102,7 @@ final class UndoTask implements ShardTask {
             return Next.POLL;
         }
         progressByShard[shard] = progress;
+        shardsWithoutTotals.set(shard, progress.getLacksTotals());
         blockedShards.set(shard, progress.getBlocked());
         return progress.getDone() || progress.getBlocked() ? Next.NOTHING : Next.POLL;
     }
@@ -99,9 +114,27 @@ final class UndoTask implements ShardTask {
             replayingShards.set(shard);
             return Next.CONTINUE;
         }
+        if (replayingShards.get(shard)
+                && refused.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE
+                && Topologies.getFeatureLevel(environment.state().get().getTopology())
+                        .isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            if (shardsAwaitingPoints.get(shard) || hasPendingPoints()) {
+                return Next.POLL;
+            }
+            // A commit cannot be aborted, so waiting would block every later undo.
+            expiredShards.set(shard);
+            blockedShards.clear(shard);
+            return Next.NOTHING;
+        }
         refusal = "shard " + shard + " refused the undo: " + refused.getMessage();
         blockedShards.set(shard);
         return Next.NOTHING;
+    }
+
+    private boolean hasPendingPoints() {
+        CoordinatorState state = environment.state().get();
+        return state.getSnapshotsList().stream().anyMatch(snapshot -> snapshot.getCompletedMs() == 0)
+                || state.getFiltersList().stream().anyMatch(filter -> filter.getCompletedMs() == 0);
     }
 
     @Override
@@ -117,7 +150,21 @@ final class UndoTask implements ShardTask {
                         .setSequence(directive.getSequence())
                         .setSummary(summary)
                         .setRefusal(refusal)
+                        .setOmission(describeOmission())
                         .addAllUnmatchedClients(listUnmatchedClients(summary)));
+    }
+
+    private String describeOmission() {
+        StringJoiner text = new StringJoiner("; ");
+        if (!expiredShards.isEmpty()) {
+            text.add("shards " + expiredShards
+                    + " lack this commit and the history to repeat it; repair their mailboxes with a new undo");
+        }
+        if (!shardsWithoutTotals.isEmpty()) {
+            text.add("the totals omit shards " + shardsWithoutTotals
+                    + ", which committed this undo below feature level 3");
+        }
+        return text.toString();
     }
 
     /** A skipped mailbox is not replayed and may hold a client's only verbs, so a skip disables the check. */

@@ -23,22 +23,15 @@ public final class LostDirectives {
         return step.directive().getStep() == UndoStep.UNDO_STEP_COMMIT;
     }
 
-    /** Returns the steps for a shard whose last directive has {@code shardSequence}. */
+    /** Returns the steps for a shard whose last directive has {@code shardSequence}, up to the first unfinished commit. */
     public static List<Step> listSteps(CoordinatorState state, long shardSequence) {
         List<Step> steps = new ArrayList<>();
+        long[] sequences = listAscendingSequences(state.getUndosList());
+        long currentId = States.findCurrentUndo(state).map(Undo::getId).orElse(0L);
         for (int index = 0; index < state.getUndosCount(); index++) {
             Undo undo = state.getUndos(index);
-            long sequence = undo.getSequence();
-            if (undo.hasVerification()) {
-                // A verification has replaced the commit's sequence, possibly after later undos.
-                sequence = index + 1 < state.getUndosCount()
-                        ? Math.min(
-                                        sequence,
-                                        state.getUndos(index + 1).getOrigin().getTimeMs())
-                                - 1
-                        : sequence - 1;
-            }
-            if (sequence >= shardSequence) {
+            long sequence = sequences[index];
+            if (sequence >= shardSequence && undo.getId() <= currentId) {
                 addSteps(
                         state,
                         undo.toBuilder()
@@ -50,6 +43,28 @@ public final class LostDirectives {
             }
         }
         return steps;
+    }
+
+    /** A verification replaces the sequence of a commit, possibly after later undos, and even if it is interrupted. */
+    private static long[] listAscendingSequences(List<Undo> undos) {
+        long[] sequences = new long[undos.size()];
+        for (int index = undos.size() - 1; index >= 0; index--) {
+            Undo undo = undos.get(index);
+            boolean isLatest = index + 1 == undos.size();
+            long sequence = undo.getSequence();
+            if (undo.hasVerification()) {
+                sequence = Math.min(
+                                sequence,
+                                isLatest
+                                        ? sequence
+                                        : undos.get(index + 1).getOrigin().getTimeMs())
+                        - 1;
+            }
+            boolean isOutOfOrder =
+                    !isLatest && !UndoTransitions.isOpen(undo.getState()) && sequence >= sequences[index + 1];
+            sequences[index] = isOutOfOrder ? sequences[index + 1] - 2 : sequence;
+        }
+        return sequences;
     }
 
     private static void addSteps(CoordinatorState state, Undo recorded, long shardSequence, List<Step> steps) {

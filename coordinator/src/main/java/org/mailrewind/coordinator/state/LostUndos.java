@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
@@ -24,11 +26,28 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
 
     /** Returns whether {@code state} lacks what an element of {@code CatchUpStatus.undos} shows. */
     public static boolean isLost(CoordinatorStateOrBuilder state, UndoDirective directive) {
+        return isStepLost(state, directive) || !listLostSkips(state, directive).isEmpty();
+    }
+
+    /** A shard that finished a commit before a mailbox of another shard was skipped does not report that skip. */
+    private static List<String> listLostSkips(CoordinatorStateOrBuilder state, UndoDirective directive) {
+        List<String> known = States.findUndo(state, directive.getUndo())
+                .filter(_ -> directive.getStep() == UndoStep.UNDO_STEP_COMMIT)
+                .map(Undo::getSkippedAddressesList)
+                .orElse(directive.getSkippedAddressesList());
+        return directive.getSkippedAddressesList().stream()
+                .filter(address -> !known.contains(address))
+                .toList();
+    }
+
+    private static boolean isStepLost(CoordinatorStateOrBuilder state, UndoDirective directive) {
         if (directive.getSequence() > getLastSequence(state)) {
             return true;
         }
         if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT) {
-            return false;
+            // An adoption from another shard may have raised the last sequence.
+            return directive.getUndo()
+                    > States.findLatestUndo(state).map(Undo::getId).orElse(0L);
         }
         // A full list drops its oldest undos.
         return States.findUndo(state, directive.getUndo())
@@ -43,22 +62,50 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         return state.getUndosList().stream().mapToLong(Undo::getSequence).max().orElse(0);
     }
 
-    /** Selects the lost directives first, because each adoption raises the last sequence above those that follow. */
-    void adoptDirectives(List<UndoDirective> directives) {
-        List<UndoDirective> lost = directives.stream()
-                .filter(directive -> isLost(state, directive))
-                .toList();
-        lost.forEach(this::adoptDirective);
+    /** Returns a sequence above {@code shardSequence} that leaves a number for the replay which a shard may need before a commit. */
+    long getNextSequence(long shardSequence) {
+        return Math.max(Math.max(getLastSequence(state), shardSequence) + 2, origin.getTimeMs());
     }
 
-    private void adoptDirective(UndoDirective directive) {
+    /** Selects the lost directives first, because each adoption raises the last sequence above those that follow. */
+    void adoptDirectives(List<UndoDirective> directives) {
+        long shardSequence =
+                directives.stream().mapToLong(UndoDirective::getSequence).max().orElse(0);
+        endReplacedSteps(shardSequence);
+        List<UndoDirective> lost = directives.stream()
+                .filter(directive -> isStepLost(state, directive))
+                .toList();
+        lost.forEach(directive -> adoptDirective(directive, shardSequence));
+        for (UndoDirective directive : directives) {
+            List<String> addresses = listLostSkips(state, directive);
+            changeUndos(undo -> undo.getId() == directive.getUndo(), undo -> undo.addAllSkippedAddresses(addresses));
+        }
+    }
+
+    /** A shard would never answer an abort or a verification whose sequence is below its own. */
+    private void endReplacedSteps(long shardSequence) {
+        changeUndos(
+                undo -> undo.getStepPending()
+                        && !UndoTransitions.isOpen(undo.getState())
+                        && undo.getSequence() < shardSequence,
+                undo -> undo.setStepPending(false).clearVerification());
+    }
+
+    private void changeUndos(Predicate<Undo> isSelected, UnaryOperator<Undo.Builder> change) {
+        for (int index = 0; index < state.getUndosCount(); index++) {
+            if (isSelected.test(state.getUndos(index))) {
+                state.setUndos(index, change.apply(state.getUndos(index).toBuilder()));
+            }
+        }
+    }
+
+    private void adoptDirective(UndoDirective directive, long shardSequence) {
         Optional<Undo> known = States.findUndo(state, directive.getUndo());
         Undo.Builder undo = known.map(Undo::toBuilder).orElseGet(() -> createUndo(directive));
         if (directive.getStep() == UndoStep.UNDO_STEP_VERIFY && undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
             return;
         }
-        // The gap leaves a number for the replay that a shard may need before the commit.
-        long sequence = Math.max(Math.max(getLastSequence(state), directive.getSequence()) + 2, origin.getTimeMs());
+        long sequence = getNextSequence(shardSequence);
         undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).setPaused(false).clearError().setStepStartedMs(origin.getTimeMs());
         if (directive.getStep() == UndoStep.UNDO_STEP_COMMIT) {
             adoptCommit(undo, directive);

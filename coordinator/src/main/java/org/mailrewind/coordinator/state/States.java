@@ -31,9 +31,15 @@ public final class States {
         return count == 0 ? Optional.empty() : Optional.of(state.getUndos(count - 1));
     }
 
+    /** Returns the latest undo, unless a commit that was adopted from a shard is unfinished before it. */
+    public static Optional<Undo> findCurrentUndo(CoordinatorStateOrBuilder state) {
+        return findFirst(state.getUndosList(), undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
+                .or(() -> findLatestUndo(state));
+    }
+
     /** Returns the undo that is neither committed nor aborted. */
     public static Optional<Undo> findOpenUndo(CoordinatorStateOrBuilder state) {
-        return findLatestUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState()));
+        return findCurrentUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState()));
     }
 
     /** Returns the open undo, or else the latest committed one. */
@@ -43,8 +49,9 @@ public final class States {
 
     /** Returns the undo whose directive the shards must finish next. A verification waits for an earlier abort. */
     public static Optional<Undo> findPendingUndo(CoordinatorStateOrBuilder state) {
+        long currentId = findCurrentUndo(state).map(Undo::getId).orElse(0L);
         return state.getUndosList().stream()
-                .filter(Undo::getStepPending)
+                .filter(undo -> undo.getStepPending() && undo.getId() <= currentId)
                 .min(Comparator.comparingLong(Undo::getSequence));
     }
 

@@ -45,7 +45,7 @@ final class UndoCommands {
     }
 
     long open(OpenUndo request) {
-        Undo previous = findCurrentUndo().orElse(Undo.getDefaultInstance());
+        Undo previous = States.findCurrentUndo(state).orElse(Undo.getDefaultInstance());
         if (previous.getId() != 0 && UndoTransitions.isOpen(previous.getState())) {
             throw Refusals.createConflict("undo " + Names.formatUndo(previous.getId()) + " is "
                     + Names.formatState(previous.getState()) + ", and one undo runs at a time; "
@@ -107,15 +107,9 @@ final class UndoCommands {
         store(undo.toBuilder().setNotice(NoticeCommands.applyChange(undo.getNotice(), change)));
     }
 
-    /** Returns the latest undo, unless a commit that was adopted from a shard is unfinished before it. */
-    private Optional<Undo> findCurrentUndo() {
-        return States.findFirst(state.getUndosList(), undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
-                .or(() -> States.findLatestUndo(state));
-    }
-
     /** Returns the current undo. Only a verification can address an earlier one, and only while no undo is open. */
     private Undo getTarget(ChangeUndo request) {
-        Undo latest = findCurrentUndo()
+        Undo latest = States.findCurrentUndo(state)
                 .orElseThrow(
                         () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
         if (request.getAction() == UndoAction.UNDO_ACTION_VERIFY
@@ -232,12 +226,27 @@ final class UndoCommands {
                     undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else {
             if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
-                undo.setFinishedMs(origin.getTimeMs()).setPaused(false);
+                undo.setFinishedMs(origin.getTimeMs()).setPaused(false).setError(result.getOmission());
             }
             undo.setState(UndoTransitions.getStateAfterStep(undo.getState()));
             advanceToGoal(undo);
         }
         store(undo);
+        if (undo.getState() == UndoState.UNDO_STATE_COMMITTED) {
+            renewWaitingDirectives(current.get());
+        }
+    }
+
+    /** A pause or a retry can have raised the sequence of an adopted commit above those of the undos that wait for it. */
+    private void renewWaitingDirectives(Undo ended) {
+        if (ended.getState() != UndoState.UNDO_STATE_COMMITTING) {
+            return;
+        }
+        for (Undo waiting : List.copyOf(state.getUndosList())) {
+            if (waiting.getStepPending() && waiting.getId() > ended.getId()) {
+                store(waiting.toBuilder().setSequence(new LostUndos(state, origin).getNextSequence(0)));
+            }
+        }
     }
 
     /** An undo that would otherwise abort repairs the other mailboxes if some are too large for its replay. */

@@ -731,6 +731,86 @@ class CommandsTest {
     }
 
     @Test
+    void laterAdoptedCommitWaitsForTheRetryOfAFailedOne() {
+        bootstrapCluster();
+        adoptDirectives(createLostCommit(1), createLostCommit(2));
+        endPendingStep(BLOCKED);
+
+        assertThat(States.findPendingUndo(state)).isEmpty();
+        assertThat(send(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR))
+                        .getFailure()
+                        .getMessage())
+                .contains("u1 is committing");
+        assertThat(submit(createChange(UNDO_ACTION_COMMIT))).isOne();
+        endPendingStep(StepSummary.getDefaultInstance());
+
+        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(getUndo().getSequence()).isGreaterThan(state.getUndos(0).getSequence() + 1);
+    }
+
+    @Test
+    void catchUpEndsWithTheFirstUnfinishedCommit() {
+        bootstrapCluster();
+        adoptDirectives(createLostCommit(1), createLostCommit(2));
+        assertThat(LostDirectives.listSteps(state, 0))
+                .extracting(step -> step.directive().getUndo())
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
+    void catchUpKeepsItsOrderAfterAnInterruptedVerification() {
+        bootstrapCluster();
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        revertUndo(1);
+        submit(Command.newBuilder()
+                .setChangeUndo(ChangeUndo.newBuilder().setUndo(1).setAction(UNDO_ACTION_VERIFY)));
+        submit(createOpening(UNDO_GOAL_MANUAL, START, Repair.getDefaultInstance()));
+
+        assertThat(LostDirectives.listSteps(state, 0))
+                .extracting(step -> step.directive().getSequence())
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void adoptedCommitReplacesAnUnfinishedVerification() {
+        bootstrapCluster();
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        submit(createChange(UNDO_ACTION_VERIFY));
+        adoptDirectives(createLostCommit(2).setSequence(timeMs + 50));
+        assertThat(States.findPendingUndo(state)).contains(getUndo());
+    }
+
+    @Test
+    void secondShardAddsItsSkipsAndItsOpenUndo() {
+        bootstrapCluster();
+        adoptDirectives(createLostCommit(1));
+        adoptDirectives(
+                createLostCommit(1).addSkippedAddresses("a@example.com"),
+                UndoDirective.newBuilder().setUndo(2).setSequence(5).setStep(UndoStep.UNDO_STEP_REPLAY));
+
+        assertThat(state.getUndos(0).getSkippedAddressesList()).containsExactly("a@example.com");
+        assertThat(getStateName()).isEqualTo("aborted");
+        assertThat(States.findOpenUndo(state)).contains(state.getUndos(0));
+    }
+
+    private static UndoDirective.Builder createLostCommit(long undo) {
+        return UndoDirective.newBuilder().setUndo(undo).setStep(UndoStep.UNDO_STEP_COMMIT);
+    }
+
+    private void adoptDirectives(UndoDirective.Builder... directives) {
+        CatchUpStatus.Builder status = CatchUpStatus.newBuilder();
+        List.of(directives).forEach(status::addUndos);
+        submit(Command.newBuilder().setAdoptFromShard(status));
+    }
+
+    private void endPendingStep(StepSummary summary) {
+        long sequence = States.findPendingUndo(state).orElseThrow().getSequence();
+        submit(Command.newBuilder()
+                .setStepEnded(StepResult.newBuilder().setSequence(sequence).setSummary(summary)));
+    }
+
+    @Test
     void revertOfAnAdoptedCommitRestoresTheEarlierFilter() {
         bootstrapCluster();
         CoordinatorState survivor = state;

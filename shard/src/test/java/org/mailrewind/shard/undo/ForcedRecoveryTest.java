@@ -162,12 +162,13 @@ class ForcedRecoveryTest extends UndoFixture {
         var expected = call(commit).getUndoProgress().getTotals();
         verifyUndo();
 
-        commit.getDirectUndoBuilder().setSequence(directive.getSequence() + 2);
+        commit.getDirectUndoBuilder().setSequence(directive.getSequence() + 2).addSkippedAddresses(ADDRESS);
         var progress = call(commit).getUndoProgress();
 
         assertThat(expected.getVerbsReplayed()).isPositive();
         assertThat(progress.getDone()).isTrue();
         assertThat(progress.getTotals()).isEqualTo(expected);
+        assertThat(progress.getLateSkipAddressesList()).containsExactly(ADDRESS);
     }
 
     @Test

@@ -17,7 +17,6 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.FinishStep;
-import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.rescan.ShardRescan;
@@ -96,13 +95,7 @@ public final class UndoLeader {
         }
         try (ShardView view = shard.openView()) {
             return Optional.ofNullable(UndoRows.findCommitted(view, directive.getUndo()))
-                    .map(ResolvedRepair::getCommitResults)
-                    .map(results -> UndoProgress.newBuilder()
-                            .setSequence(directive.getSequence())
-                            .setDone(true)
-                            .setMailboxesDone(results.getMailboxCount())
-                            .setMailboxesTotal(results.getMailboxCount())
-                            .setTotals(results.getTotals())
+                    .map(committed -> LoggedProgress.readCommitted(view, committed, directive)
                             .setNode(shard.getNodeAddress().toString())
                             .build());
         }

@@ -189,10 +189,16 @@ public final class DirectiveApplier {
             }
             ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
             if (state.getCommitStartedMs() != 0) {
+                List<String> lateAddresses = LoggedProgress.read(reader).getLateSkipAddressesList();
                 committed
                         .setCommitStartedMs(state.getCommitStartedMs())
                         .setCommitResults(UndoRows.readResults(reader))
-                        .addAllSkippedAddresses(state.getSkippedAddressesList());
+                        .addAllSkippedAddresses(state.getSkippedAddressesList().stream()
+                                .filter(address -> !lateAddresses.contains(address))
+                                .toList());
+                if (state.getRepair().getRepair().hasRescan()) {
+                    committed.setRescanCounts(state.getFinishedRescan().getCounts());
+                }
             }
             UndoRows.writeCommitted(transaction, committed.build());
             deleteExpiredRepairs(transaction);

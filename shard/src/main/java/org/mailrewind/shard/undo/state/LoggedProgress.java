@@ -1,10 +1,12 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.RulesVersion;
+import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardReader;
@@ -13,6 +15,33 @@ import org.mailrewind.store.StoredMailbox;
 /** Reports the present step from the replicated rows alone. */
 public final class LoggedProgress {
     private LoggedProgress() {}
+
+    /** Answers a repeated {@code directive} for a commit that another step has followed. */
+    public static UndoProgress.Builder readCommitted(
+            ShardReader reader, ResolvedRepair committed, UndoDirective directive) {
+        StepResults results = committed.getCommitResults();
+        UndoProgress.Builder progress = UndoProgress.newBuilder()
+                .setSequence(directive.getSequence())
+                .setDone(true)
+                .setLacksTotals(!committed.hasCommitResults())
+                .setMailboxesDone(results.getMailboxCount())
+                .setMailboxesTotal(results.getMailboxCount())
+                .setVerbsTotal(reader.countVerbsAfter(committed.getRewindPosition()))
+                .setTotals(results.getTotals());
+        if (committed.hasRescanCounts()) {
+            progress.setRescan(committed.getRescanCounts());
+        }
+        for (String address : directive.getSkippedAddressesList()) {
+            StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
+            if (mailbox != null
+                    && committed.hasCommitResults()
+                    && mailbox.getLastUndo() >= committed.getUndo()
+                    && !committed.getSkippedAddressesList().contains(address)) {
+                progress.addLateSkipAddresses(address);
+            }
+        }
+        return progress;
+    }
 
     public static UndoProgress.Builder read(ShardReader reader) {
         UndoState state = UndoRows.readState(reader);

@@ -127,6 +127,18 @@ class RescanTest {
     }
 
     @Test
+    void repeatedCommitReturnsItsCountsAfterAVerification() {
+        deliver(ANN, RECEIVED, "text");
+        directive.setCommitStartedMs(1);
+        setRepair(createRescan(""));
+        UndoProgress expected = commit();
+        runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone);
+
+        assertThat(runStep(UndoStep.UNDO_STEP_COMMIT, UndoProgress::getDone).getRescan())
+                .isEqualTo(expected.getRescan());
+    }
+
+    @Test
     void duplicateTestOfTheRecordedFilterSeesTheNewAnswers() {
         directive
                 .getActiveFilterBuilder()

@@ -1,0 +1,72 @@
+package org.mailrewind.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.coordinator.driver.ShardTask.Next;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
+
+class UndoTaskTest {
+    @AutoClose
+    private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
+
+    private final CoordinatorState.Builder state = CoordinatorState.newBuilder()
+            .setTopology(InitialTopology.create(
+                    List.of(NodeDescription.newBuilder()
+                            .setName("storage1")
+                            .setRpcAddress("host:1")
+                            .build()),
+                    1));
+    private final UndoTask task = new UndoTask(
+            Undo.newBuilder()
+                    .setId(1)
+                    .setSequence(2)
+                    .setState(UndoState.UNDO_STATE_COMMITTING)
+                    .build(),
+            new Environment(
+                    scheduler, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
+
+    @Test
+    void lostCommitFinishesWithoutAShardWhoseHistoryHasExpired() {
+        refuseRequest(FailureCode.FAILURE_CODE_NOT_PERMITTED);
+        assertThat(refuseRequest(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)).isEqualTo(Next.NOTHING);
+
+        StepResult result = task.createResult().getStepEnded();
+        assertThat(result.getRefusal()).isEmpty();
+        assertThat(result.getSummary().getBlockedShardsList()).isEmpty();
+        assertThat(result.getOmission()).contains("shards {0} lack this commit");
+    }
+
+    @Test
+    void lostCommitWaitsForAnAdoptedSnapshot() {
+        state.addSnapshotsBuilder().setName("lost");
+        refuseRequest(FailureCode.FAILURE_CODE_NOT_PERMITTED);
+        assertThat(refuseRequest(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)).isEqualTo(Next.POLL);
+    }
+
+    @Test
+    void resultNamesAShardWithoutTotals() {
+        UndoProgress.Builder progress =
+                UndoProgress.newBuilder().setSequence(2).setDone(true).setLacksTotals(true);
+        task.onResponse(
+                0, ControlResponse.newBuilder().setUndoProgress(progress).build());
+        assertThat(task.createResult().getStepEnded().getOmission()).contains("the totals omit shards {0}");
+    }
+
+    private Next refuseRequest(FailureCode code) {
+        task.createRequest(0);
+        return task.onRefusal(0, new RefusedException(code, "refused"));
+    }
+}
