@@ -1,0 +1,24 @@
+# A repair's range reached past a forced recovery (adopt-1)
+
+**Found by** models that read the fix of [record-5](bug-record-5-adopted-commit-cancels-later-writes.md).
+
+**How it showed.** A finished `discard;` repair for one domain was lost by the coordinator and a shard. Its repeat discarded mail that
+was delivered after the recovery. `adopted_filter_repair_discards_later_mail.py` failed before the fix, passed with `--control`, and passes now.
+The other cases were reproduced only by their tests in `ForcedRecoveryTest` and `RescanTest`, each of which fails without the fix.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Only a repair that cancels clients ended at the gap | A rescan does too, and a filter with a scope, or with a time or a snapshot as `--until` | `lostFilterRepairDecidesLaterMailOnlyIfItReplacesTheActiveFilter`, `lostCommitChangesNoDeliveryAfterTheRecovery` |
+| The range ended at the last lossy gap | It ends at the first since the commit began | `lostCommitEndsAtTheFirstOfTwoRecoveries` |
+| The times of the gap and the commit come from two clocks | The comparison allows 1 s. A commit that arrives in a catch-up needs no clock. | `lostCommitAllowsForClockSkew`, `commitOfACatchUpEndsAtTheRecoveryDespiteAWrongClock` |
+| A lost `--until filter:N` meant the repeated activation, which can be long after the gap | The filter's row stores the gap, which ends the range of cancelled clients | `cancellationUntilALostFilterEndsAtTheRecovery` |
+| A snapshot that was adopted from another shard got the present position | It gets that of the gap | `cancellationUntilAnAdoptedSnapshotEndsAtTheRecovery` |
+
+Ending every range at the gap was rejected. A recovered shard can go on filtering with the faulty version, and the repair should
+decide those deliveries too. The cancelled clients therefore have their own end.
+
+**Cost.** A commit that begins within 1 s after a lossy recovery also ends at it.
+
+**What remains.** If the coordinator and a shard both lose a commit, only the times relate it to the gap. A survivor whose clock, at the
+recovery, is more than 1 s before the start of that commit leaves the range open. Taking the last lossy gap regardless of its time would make
+a commit that merely never reached the shard end at an unrelated, earlier recovery. This case comes from reading the code.
