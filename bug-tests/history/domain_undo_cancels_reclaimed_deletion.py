@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """An undo with `--domain` reports a mailbox deletion as cancelled, although the mailbox's shard has reclaimed it (UND-2, UND-10).
 
-Trigger: no fault. Retention is 10 minutes and the budget is 4 MiB. The operator deletes a mailbox. A user of another domain on
-the same shard expunges 10 MB, so that shard's horizon passes the deletion. The domain has a second mailbox on the other
-shard. `--control` leaves the expunge out.
+Trigger: no fault. Retention is 2 minutes and the budget is 4 MiB. An expunge of 10 MB shortens the window of shard 0, and the
+operator then deletes the domain's only mailbox there. An undo of a mailbox on shard 1, to a point that shard 0 lacks, holds the
+horizon of shard 1 until that of shard 0 has passed the deletion. `--control` leaves the expunge and that undo out.
 
 Expected: `undo run --to SNAPSHOT --domain DOMAIN --cancel-operation ID` restores the mailbox, or is refused.
 
@@ -12,53 +12,63 @@ Got: it commits and exits with 0, `operation list` shows the deletion as cancell
 
 import json
 import sys
-import time
 
 sys.dont_write_bytecode = True
-from local_cluster import AdminError, LocalCluster, build_email, run_reproduction
+from local_cluster import AdminError, LocalCluster, build_email, run_reproduction, wait_until
 
-# The budget never shrinks a window below 60 s, and the horizon advances every 6 s.
-WAIT_SECONDS = 85
+HORIZON_TIMEOUT_SECONDS = 180
+
+
+def create_mailboxes(cluster: LocalCluster, domain: str) -> list[str]:
+    """Creates mailboxes of `domain` until one is on shard 0, and returns their addresses in that order."""
+    addresses = []
+    while not addresses or cluster.call_api("GET", f"/mailboxes/{addresses[-1]}")["shard"] != 0:
+        addresses.append(f"user0x{len(addresses)}@{domain}")
+        cluster.create_mailboxes(addresses[-1:])
+    return addresses
+
+
+def has_history(cluster: LocalCluster, address: str) -> bool:
+    return bool(cluster.call_api("GET", f"/mailboxes/{address}/history")["verbs"])
+
+
+def append_email(cluster: LocalCluster, address: str) -> None:
+    cluster.open_imap(address).require_ok("APPEND INBOX", build_email("invoice"))
 
 
 def reproduce_bug(options) -> str | None:
-    cluster_options = ("--retention", "10m", "--set", "storage.retention_budget=4MiB")
+    cluster_options = ("--retention", "2m", "--set", "storage.retention_budget=4MiB")
     with LocalCluster(options.base_port, cluster_options, shard_count=2) as cluster:
-        def find_address(domain: str, shard: int) -> str:
-            for index in range(64):
-                address = f"user{shard}x{index}@{domain}"
-                cluster.create_mailboxes([address])
-                if cluster.call_api("GET", f"/mailboxes/{address}")["shard"] == shard:
-                    return address
-            raise RuntimeError(f"no address of {domain} is on shard {shard}")
-
-        # The domain must keep no mailbox on shard 0, so the loop deletes each one that is placed there.
-        deleted_address = find_address("example.com", 0)
-        while True:
-            address = f"colleague{time.monotonic_ns()}@example.com"
-            cluster.create_mailboxes([address])
-            if cluster.call_api("GET", f"/mailboxes/{address}")["shard"] == 1:
-                break
-            cluster.call_api("DELETE", f"/mailboxes/{address}")
-        other_address = find_address("example.org", 0)
-        outcome, reply = cluster.open_smtp().send_email([deleted_address], build_email("invoice"))[0]
-        if outcome != "ok":
-            raise RuntimeError(f"the delivery failed: {reply}")
-        cluster.call_api("POST", "/snapshots", {"name": "before"})
-        operation_id = cluster.call_api("DELETE", f"/mailboxes/{deleted_address}")["operation_id"]
-        session = cluster.open_imap(other_address)
-        for index in range(10):
-            session.require_ok("APPEND Trash (\\Deleted)", build_email(f"large{index}", size_bytes=1_000_000))
+        colleague_address, *_, deleted_address = create_mailboxes(cluster, "example.com")
+        other_address = create_mailboxes(cluster, "example.org")[-1]
+        cluster.call_api("POST", "/snapshots", {"name": "start"})
+        append_email(cluster, deleted_address)
+        append_email(cluster, colleague_address)
         if not options.control:
+            session = cluster.open_imap(other_address)
+            for index in range(10):
+                session.require_ok("APPEND Trash (\\Deleted)", build_email(f"large{index}", size_bytes=1_000_000))
             session.require_ok("SELECT Trash")
             session.require_ok("EXPUNGE")
-        time.sleep(WAIT_SECONDS)
+            wait_until(lambda: not has_history(cluster, other_address), HORIZON_TIMEOUT_SECONDS, "the budget to move the horizon", 1)
+        cluster.call_api("POST", "/snapshots", {"name": "before"})
+        operation_id = cluster.call_api("DELETE", f"/mailboxes/{deleted_address}")["operation_id"]
+        if not options.control:
+            append_email(cluster, other_address)
+            undo_id = cluster.call_api("POST", "/undo/rewind", {"to": "snapshot:start", "mailboxes": [colleague_address]})["id"]
+            cluster.wait_for_undo(undo_id)
+            wait_until(lambda: not has_history(cluster, other_address), HORIZON_TIMEOUT_SECONDS, "the horizon to pass the deletion", 1)
+            for step, body in (("repair", {"filter": "keep;"}), ("replay", {}), ("commit", {})):
+                cluster.call_api("POST", f"/undo/{step}?id={undo_id}", body)
+                cluster.wait_for_undo(undo_id)
+            if not has_history(cluster, colleague_address):
+                raise RuntimeError("the trigger was not met: shard 1 has reclaimed its history too")
         result = cluster.run_command("undo", "run", "--yes", "--to", "snapshot:before", "--domain", "example.com",
                                      "--cancel-operation", operation_id)
         print(f"exit status {result.returncode}\n{result.stdout}{result.stderr}")
         print(cluster.run_command("operation", "list").stdout)
         if result.returncode != 0:
-            if "reclaimed" not in result.stdout + result.stderr:
+            if options.control or "reclaimed" not in result.stdout + result.stderr:
                 raise RuntimeError(f"unexpected result of `undo run`: {result.stderr}")
             return None
         try:
