@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.EmailUploader;
@@ -228,6 +229,30 @@ class RetentionTest extends ShardFixture {
         shard.execute(transaction -> transaction.pinHistory(1, 0, position));
         expireAfter(2 * WINDOW_MS);
         assertThat(countFollowUpRecords()).isZero();
+    }
+
+    @Test
+    void followUpOmitsReclaimedEmails() {
+        shard.write(deliver("reclaimed"), "Trash");
+        shard.write(deliver("kept"), "Trash");
+        MailboxDiff.Builder changes = MailboxDiff.newBuilder();
+        shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
+        new FixedDiff(changes.build()).cutOver(shard, 1, 2);
+        shard.write(addFlags(select(TRASH, UidSet.of(1, 2)), "\\Deleted"));
+        long sentId =
+                shard.readMailbox(mailbox -> mailbox.getFolders().get("Sent").getId());
+        shard.write(addFlags(select(sentId, UidSet.of(1)), "\\Deleted"));
+        shard.write(expunge(select(sentId, UidSet.of(1))));
+        expireAfter(WINDOW_MS / 2);
+        shard.write(addFlags(select(TRASH, UidSet.of(2)), "\\Deleted"));
+        expireAfter(WINDOW_MS / 2 + 1);
+
+        String notice = shard.read(view ->
+                        FollowUps.writeNotice(view, Objects.requireNonNull(view.findMailbox(TestShard.MAILBOX)), 1))
+                .toStringUtf8();
+
+        assertThat(countFollowUpRecords()).isEqualTo(2);
+        assertThat(notice).contains("Messages restored: 1", "\"kept\"");
     }
 
     private int countFollowUpRecords() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
@@ -175,6 +176,26 @@ class ReturnFoldersTest extends UndoFixture {
         emptyFolder(TRASH);
 
         assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void purgeReturnsTheMailAndItsCancellationRestoresThePendingReturn() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        directive.setRewindPoint(createSnapshot());
+        ControlRequest.Builder purge = ControlRequest.newBuilder();
+        purge.getPurgeBuilder().setOperationId(1).setFolder(TRASH).setReceivedBeforeMs(Long.MAX_VALUE);
+
+        do {
+            purge.setPage(call(purge).getNextPage());
+        } while (!purge.getPage().isEmpty());
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+        assertThat(listMessages()).containsExactly(TRASH + ": invoice");
+
+        emptyFolder(TRASH);
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
     private MailboxRequest.Builder createOpening() {
