@@ -152,13 +152,20 @@ final class UndoCommands {
 
     /** Returns whether a sender that shares the author's token and address may mean an earlier repair. */
     private boolean mayReplaceReviewedRepair(Undo undo, ChangeUndo request) {
-        Undo previous =
-                state.getUndosCount() < 2 ? Undo.getDefaultInstance() : state.getUndos(state.getUndosCount() - 2);
-        boolean followsAbort = previous.getState() == UndoState.UNDO_STATE_ABORTED
-                && previous.getError().isEmpty()
-                && undo.getOrigin().getTimeMs() - previous.getFinishedMs() < REPLACEMENT_PERIOD.toMillis();
         return States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
-                && (undo.getRepairReplaced() || (followsAbort && request.getUndo() == 0));
+                && (undo.getRepairReplaced()
+                        || (request.getUndo() == 0
+                                && state.getUndosList().stream().anyMatch(earlier -> mayBeMistakenFor(undo, earlier))));
+    }
+
+    /** Returns whether the sender may not know that {@code earlier} has ended and {@code undo} is the open one. */
+    private boolean mayBeMistakenFor(Undo undo, Undo earlier) {
+        boolean followsAbort = earlier.getState() == UndoState.UNDO_STATE_ABORTED
+                && earlier.getError().isEmpty()
+                && undo.getOrigin().getTimeMs() - earlier.getFinishedMs() < REPLACEMENT_PERIOD.toMillis();
+        boolean repairedBySender = !origin.getClientSession().isEmpty()
+                && origin.getClientSession().equals(earlier.getRepairOrigin().getClientSession());
+        return earlier.getId() != undo.getId() && (followsAbort || repairedBySender);
     }
 
     /** A filter change ends the range of the repair's filter without a new revision. */

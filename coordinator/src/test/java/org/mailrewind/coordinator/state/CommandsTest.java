@@ -669,6 +669,49 @@ class CommandsTest {
                         : commit.setOrigin(Origin.newBuilder().setClientSession(author)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void abortRequiresARevisionDespiteAnInterveningUndo(boolean aborts, boolean interveningUndoFails) {
+        bootstrapCluster();
+        if (aborts) {
+            submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+            endAllSteps();
+            submit(createChange(UNDO_ACTION_ABORT));
+        }
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        if (interveningUndoFails) {
+            submit(Command.newBuilder()
+                    .setStepEnded(StepResult.newBuilder()
+                            .setSequence(getUndo().getSequence())
+                            .setRefusal("reclaimed")));
+        }
+        endAllSteps();
+        assertThat(getStateName()).isEqualTo(interveningUndoFails ? "aborted" : "committed");
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+
+        if (aborts) {
+            assertThat(getRefusal(createCommit(0))).contains("Nothing was committed");
+        }
+        submit(createCommit(aborts ? getUndo().getRepairRevision() : 0));
+    }
+
+    @Test
+    void authorOfACommittedUndoNeedsARevisionForTheRepairOfAnotherSession() {
+        bootstrapCluster();
+        Origin first = Origin.newBuilder().setClientSession("first").build();
+        Origin second = Origin.newBuilder().setClientSession("second").build();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setOrigin(first));
+        endAllSteps();
+        submit(createCommit(0).setOrigin(second));
+        endAllSteps();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setOrigin(second));
+        endAllSteps();
+
+        assertThat(getRefusal(createCommit(0).setOrigin(first))).contains("Nothing was committed");
+        submit(createCommit(0).setOrigin(second));
+    }
+
     @Test
     void commitIsRefusedIfAnotherFilterHasBecomeActive() {
         bootstrapCluster();
