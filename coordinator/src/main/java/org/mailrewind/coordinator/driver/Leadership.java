@@ -26,12 +26,9 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One term of leadership: the tasks, the failure detector and the waiting queries. Runs on the scheduler's thread. */
 final class Leadership {
-    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long PLANNING_INTERVAL_MS = 500;
     private static final long CLOCK_OFFSET_POLL_INTERVAL_MS = 50;
     private static final int MAX_WAIT_MS = 60_000;
@@ -103,10 +100,7 @@ final class Leadership {
             return CompletableFuture.failedFuture(createLeaderChangeError());
         }
         if (!(command.hasOpenUndo() || command.hasPurge() || command.hasDeleteMailbox()) || monitor.hasClockOffsets()) {
-            return logCommand(command).thenApply(response -> {
-                Commands.describeOutcome(command.build(), response).ifPresent(text -> LOG.info("Audit: {}", text));
-                return response;
-            });
+            return logCommand(command);
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();
         environment.scheduler().schedule(CLOCK_OFFSET_POLL_INTERVAL_MS, () -> delay.complete(null));

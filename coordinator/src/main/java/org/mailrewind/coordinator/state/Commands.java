@@ -13,11 +13,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -42,8 +44,16 @@ public final class Commands {
     /** Synchronized nodes' times differ by less. A larger difference is an error, which no result allows for. */
     public static final long MAX_CLOCK_SKEW_MS = 1000;
 
-    /** The state after a command, and the answer to its sender. */
-    public record Outcome(CoordinatorState state, CoordinatorResponse response) {}
+    /**
+     * The state after a command, and the answer to its sender.
+     *
+     * @param undoEffects the audit entries that the command added besides its own
+     */
+    public record Outcome(CoordinatorState state, CoordinatorResponse response, List<AuditEntry> undoEffects) {
+        Outcome(CoordinatorState state, CoordinatorResponse response) {
+            this(state, response, List.of());
+        }
+    }
 
     private Commands() {}
 
@@ -79,9 +89,9 @@ public final class Commands {
             AuditEntries.describe(command, result.getId())
                     .ifPresent(entry -> state.addAuditEntries(
                             (firstLevel ? entry.clearIdempotencyKey().clearSubtype() : entry).setOrigin(origin)));
-            if (!firstLevel) {
-                state.addAllAuditEntries(AuditEntries.describeUndoEffects(before, state, command, origin));
-            }
+            List<AuditEntry> undoEffects =
+                    firstLevel ? List.of() : AuditEntries.describeUndoEffects(before, state, command, origin);
+            state.addAllAuditEntries(undoEffects);
             while (state.getAuditEntriesCount() > MAX_AUDIT_ENTRY_COUNT) {
                 state.removeAuditEntries(
                         firstLevel
@@ -90,7 +100,8 @@ public final class Commands {
                                         state.getAuditEntriesList(),
                                         entry -> List.of(entry.getAction(), entry.getSubtype())));
             }
-            return storeResult(state, command, result, firstLevel);
+            Outcome outcome = storeResult(state, command, result, firstLevel);
+            return new Outcome(outcome.state(), outcome.response(), undoEffects);
         } catch (RefusedException refusal) {
             // A delayed attempt of this request could otherwise succeed after its sender has been told of the refusal.
             result.setFailure(refusal.getFailure());
@@ -155,14 +166,18 @@ public final class Commands {
         new RepairValidator(present, undo.getRewindPoint(), clockSkewMs).validate(undo.getRepair());
     }
 
-    /** Describes an operator's command and its outcome for the node's log, which also gets what the audit log omits. */
-    public static Optional<String> describeOutcome(Command command, CoordinatorResponse response) {
-        Origin origin = command.getOrigin();
-        return AuditEntries.describe(command, response.getId())
-                .map(entry -> origin.getActor() + " from " + origin.getClientAddress() + ": " + entry.getAction() + " "
+    /** Describes the audit entries of {@code command} for the node's log, which also gets a refused command. */
+    static List<String> describeOutcome(Command command, Outcome outcome) {
+        CoordinatorResponse response = outcome.response();
+        Optional<AuditEntry> ownEntry = AuditEntries.describe(command, response.getId())
+                .map(entry -> entry.setOrigin(command.getOrigin()).build());
+        return Stream.concat(ownEntry.stream(), outcome.undoEffects().stream())
+                .map(entry -> entry.getOrigin().getActor() + " from "
+                        + entry.getOrigin().getClientAddress() + ": " + entry.getAction() + " "
                         + (response.hasFailure()
                                 ? "was refused: " + response.getFailure().getMessage()
-                                : entry.getDetail()));
+                                : entry.getDetail()))
+                .toList();
     }
 
     /** Chooses what to evict from a full list, so that a flood of one kind of item displaces only its own kind. */

@@ -102,6 +102,10 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
         try {
             Commands.Outcome outcome = Commands.apply(state, parsed);
             state = outcome.state();
+            // Only the leader that proposed the command has its attachment.
+            if (attachment != null) {
+                Commands.describeOutcome(parsed, outcome).forEach(text -> LOG.info("Audit: {}", text));
+            }
             return outcome.response();
         } catch (HaltException e) {
             throw e;
