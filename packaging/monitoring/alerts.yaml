@@ -100,6 +100,7 @@ groups:
           summary: "storage.retention_budget has shortened the undo window on {{ $labels.instance }}."
       - alert: MailrewindCorruptData
         expr: increase(mailrewind_shard_corruptions_total[1h]) > 0
+          or (mailrewind_shard_corruptions_total > 0 and process_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data and repairs it from a peer. Check its disk."
@@ -111,6 +112,7 @@ groups:
           summary: "{{ $labels.instance }} found replicas whose rows differ. Run `mailrewind cluster status`."
       - alert: MailrewindCommandFailed
         expr: increase(mailrewind_shard_failed_commands_total[1h]) + increase(mailrewind_coordinator_failed_commands_total[1h]) > 0
+          or (mailrewind_shard_failed_commands_total + mailrewind_coordinator_failed_commands_total > 0 and process_uptime_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "A logged command threw an exception on {{ $labels.instance }} and was rolled back. Its log has the stack trace."
