@@ -177,6 +177,7 @@ final class UndoCommands extends BaseCommand {
             ObjectNode answer = Json.createObject();
             if (action.equals("commit")) {
                 answer.set("repair_revision", openedUndo.path("repair_revision"));
+                addReviewedFilterVersion(answer, report);
             }
             undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), answer), true);
         }
@@ -294,8 +295,20 @@ final class UndoCommands extends BaseCommand {
                 throw new IOException("nothing was committed, and the undo is still open");
             }
             body.set("repair_revision", report.path("repair_revision"));
+            // A node of an earlier release refuses the field.
+            if (getClient().isUpgradeFinished()) {
+                addReviewedFilterVersion(body, report);
+            }
         }
         return printOutcome(runPhase("commit", body), "committed");
+    }
+
+    /** A filter change alters the outcome that {@code report} shows, but not the repair revision. */
+    private static void addReviewedFilterVersion(ObjectNode body, JsonNode report) {
+        JsonNode version = report.at("/filter_after_commit/active_version");
+        if (version.isNumber()) {
+            body.set("active_filter_version", version);
+        }
     }
 
     private boolean confirmCommit(JsonNode report) throws IOException {

@@ -12,9 +12,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -291,6 +295,54 @@ class UndoCommandsIT extends UserFixture {
         builder.command("script", "-qc", "'" + String.join("' '", builder.command()) + "'", "/dev/null")
                 .redirectInput(new File(CLUSTER.writeFile(answer + "\n")));
         return CommandLineClient.capture(builder, TestCluster.TIMEOUT).stdout();
+    }
+
+    @Test
+    void confirmationCommitsNothingAfterAFilterChange() throws Exception {
+        String point = operator.setFilter(WORK);
+        deliverAll("mail");
+
+        assertThat(confirmAfterFilterChange(
+                        "undo", "run", "--to", point, "--filter", CLUSTER.writeFile(INBOX + " stop;")))
+                .contains("another filter has become active");
+        assertThat(confirmAfterFilterChange("undo", "commit")).contains("another filter has become active");
+
+        CLUSTER.run("undo", "abort");
+        assertThat(user.describeMessages()).containsExactly("Work mail");
+    }
+
+    /** Runs a command on a pseudoterminal, sets a filter at its prompt, confirms, and returns the remaining output. */
+    private String confirmAfterFilterChange(String... arguments) throws Exception {
+        ProcessBuilder builder = CLUSTER.getCommandLine().buildProcess(arguments);
+        Process process = builder.command(
+                        "script", "-qc", "'" + String.join("' '", builder.command()) + "'", "/dev/null")
+                .start();
+        try (Scanner output = new Scanner(process.inputReader())) {
+            assertThat(output.findWithinHorizon("\\[y/N]", 0)).isNotNull();
+            operator.setFilter(JUNK);
+            process.outputWriter().append("y\n").flush();
+            return output.tokens().collect(Collectors.joining(" "));
+        } finally {
+            process.destroy();
+        }
+    }
+
+    @Test
+    void nodeLogListsAnAutomaticCommitAndItsFilter() throws Exception {
+        // Activating INBOX itself would make it a replaced script in the repairs of other tests.
+        String id = CLUSTER.runUndo(operator.setFilter(WORK), INBOX + " stop;")
+                .required("id")
+                .asText();
+
+        List<String> lines = new ArrayList<>();
+        for (String node : List.of("storage1", "storage2", "storage3")) {
+            lines.addAll(
+                    Files.readAllLines(CLUSTER.getCommandLine().getCluster().resolve("logs/" + node + ".log")));
+        }
+        assertThat(lines)
+                .filteredOn(line -> line.contains("Audit:"))
+                .satisfiesOnlyOnce(line -> assertThat(line).endsWith("undo commit " + id))
+                .satisfiesOnlyOnce(line -> assertThat(line).endsWith("activated by undo " + id));
     }
 
     @Test
