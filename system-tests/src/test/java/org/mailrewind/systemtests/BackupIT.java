@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
@@ -70,7 +71,9 @@ class BackupIT {
         /** The request is refused for good, which ends the run. */
         REFUSAL,
         /** The request takes effect, and the client repeats it. */
-        LOST_RESPONSE
+        LOST_RESPONSE,
+        /** The response is a JSON object without fields. */
+        EMPTY_RESPONSE
     }
 
     private interface Hook {
@@ -139,6 +142,11 @@ class BackupIT {
             }
             if (fault == Fault.REFUSAL) {
                 exchange.sendResponseHeaders(500, -1);
+                return;
+            }
+            if (fault == Fault.EMPTY_RESPONSE) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{}".getBytes(ISO_8859_1));
                 return;
             }
             HttpResponse<byte[]> response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
@@ -578,6 +586,67 @@ class BackupIT {
         Files.writeString(source, Files.readString(source).replace("installation ", "installation 0"));
 
         assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+    }
+
+    @Test
+    void importListsAnExportedFolderThatIsMissing(@TempDir Path outsideDirectory) throws Exception {
+        append("Sent", createEmail("invoice"));
+        exportMailbox();
+        Files.move(backup.resolve(".Sent"), outsideDirectory.resolve(".Sent"));
+        // A copy without its empty directories is complete.
+        for (String name : List.of("cur", "new", ".Junk/cur", ".Junk/new")) {
+            Files.delete(backup.resolve(name));
+        }
+
+        assertThat(importBackup(address).path("failures"))
+                .singleElement()
+                .asString()
+                .contains(".Sent is missing");
+    }
+
+    @Test
+    void exportWithoutAnInstallationIdRefusesTheDirectoryOfAnotherMailbox() throws Exception {
+        String owner = address;
+        hook = request -> request.endsWith("/cluster") ? Fault.EMPTY_RESPONSE : Fault.NONE;
+        exportMailbox();
+
+        address = CLUSTER.takeUnusedMailbox();
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("holds an export of " + owner);
+
+        address = owner;
+        hook = _ -> Fault.NONE;
+        exportMailbox();
+        assertThat(backup.resolve("mailrewind-source")).content().contains("installation");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INBOX, for-bob", "INBOX, only-for-bob", "Sent, only-for-bob"})
+    void exportRefusesAnotherMailboxsBackupOfRelease02(String otherFolder, String otherSubject) throws Exception {
+        String owner = address;
+        String otherAddress = CLUSTER.takeUnusedMailbox();
+        uploadEmail(owner, "INBOX", "for-ann");
+        uploadEmail(otherAddress, otherFolder, otherSubject);
+        exportMailbox();
+        // Release 0.2.0 did not write this file.
+        Files.delete(backup.resolve("mailrewind-source"));
+
+        address = otherAddress;
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+
+        address = owner;
+        runImap("SELECT INBOX", "MOVE 1 Archive");
+        append("INBOX", createEmail("later"));
+        exportMailbox();
+        checkBackupIsExact();
+    }
+
+    private void uploadEmail(String mailbox, String folder, String subject) throws Exception {
+        directClient.uploadEmail(
+                Resource.of("mailboxes", mailbox, "messages")
+                        .with("folder", folder)
+                        .with("source_id", subject)
+                        .with("internal_date", "2021-01-04T10:00:00Z"),
+                createEmail(subject).getBytes(ISO_8859_1));
     }
 
     @Test

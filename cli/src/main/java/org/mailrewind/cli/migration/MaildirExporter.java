@@ -129,14 +129,20 @@ public final class MaildirExporter {
     /** An export keeps a file whose name fits its message. Another mailbox or installation can give other mail that name. */
     private void claimDirectory(Path root, String mailbox) throws IOException, InterruptedException {
         JsonNode installationId = client.get(Resource.of("cluster")).path("installation_id");
-        if (!installationId.isTextual()) {
-            return;
-        }
-        String source = mailbox + " of the installation " + installationId.asText();
+        String source =
+                installationId.isTextual() ? mailbox + " of the installation " + installationId.asText() : mailbox;
         Path file = root.resolve(MaildirFormat.SOURCE_FILE);
+        // Release 0.2.0 wrote no such file, and a cluster has no installation id until all its nodes are upgraded.
         String previousSource =
-                Files.isRegularFile(file) ? Files.readString(file).strip() : source;
-        if (!previousSource.equals(source)) {
+                Files.isRegularFile(file) ? Files.readString(file).strip() : mailbox;
+        if (previousSource.equals(mailbox)) {
+            List<Path> directories = new ArrayList<>(listExportedDirectories(root));
+            directories.add(root);
+            if (!BackupComparison.matchesMailbox(listing, root, directories)) {
+                throw new IOException(root + " holds an export whose mail does not match " + source
+                        + "; export into a new directory");
+            }
+        } else if (!previousSource.equals(source)) {
             throw new IOException(root + " holds an export of " + previousSource + ", not of " + source
                     + "; export into a new directory");
         }
@@ -150,7 +156,7 @@ public final class MaildirExporter {
     }
 
     /** Returns null if the name is too long. */
-    private static @Nullable Path findDirectory(Path root, String folderName) {
+    static @Nullable Path findDirectory(Path root, String folderName) {
         if (folderName.equals(FolderNames.INBOX)) {
             return root;
         }
@@ -174,7 +180,7 @@ public final class MaildirExporter {
     }
 
     /** Unlike an import, an export accepts a damaged UID list, which it replaces. */
-    private static List<String> readListedBaseNames(Path directory) throws IOException {
+    static List<String> readListedBaseNames(Path directory) throws IOException {
         return MaildirFormat.readControlFile(directory.resolve(MaildirFormat.UID_LIST_FILE)).stream()
                 .skip(1)
                 .map(line -> MaildirFormat.getBaseName(line.substring(line.indexOf(':') + 1)))
@@ -327,6 +333,14 @@ public final class MaildirExporter {
                         folder == null ? List.of("This folder has been deleted or renamed.") : List.of());
                 writer.writeControlFile(MaildirFormat.UID_LIST_FILE, formatUidList(directory, folder));
             }
+        }
+        try (MaildirWriter writer = new MaildirWriter(root, 0)) {
+            writer.writeLinesIfAny(
+                    MaildirFormat.FOLDER_LIST_FILE,
+                    directories.stream()
+                            .filter(directory -> !directory.equals(root))
+                            .map(directory -> directory.getFileName().toString())
+                            .toList());
         }
     }
 

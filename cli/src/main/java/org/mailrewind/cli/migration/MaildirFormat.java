@@ -38,6 +38,9 @@ final class MaildirFormat {
     /** Marks an exported folder that has since been deleted or renamed. */
     static final String REMOVED_MARKER_FILE = "mailrewind-removed";
 
+    /** Lists the subdirectories that hold exported folders, including removed ones. */
+    static final String FOLDER_LIST_FILE = "mailrewind-folders";
+
     /** Names the mailbox and the installation whose email ids the base names hold. */
     static final String SOURCE_FILE = "mailrewind-source";
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,9 @@ public final class MaildirReader {
         List<SourceFolder> listFolders() throws IOException;
     }
 
-    private record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {}
+    record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {
+        static final UidList EMPTY = new UidList(0, 0, Map.of());
+    }
 
     private MaildirReader() {}
 
@@ -98,6 +101,16 @@ public final class MaildirReader {
                     Kind.UNREADABLE,
                     List.of("the target of the symbolic link " + link + " is unavailable")));
         }
+        for (String name : MaildirFormat.readControlFile(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE))) {
+            Path directory = tree.root().resolve(name);
+            if (Collections.binarySearch(tree.directories(), directory) < 0) {
+                folders.add(createEmptyFolder(
+                        tree.getFolderName(directory),
+                        Kind.UNREADABLE,
+                        List.of("the content of " + directory + " is missing, although "
+                                + MaildirFormat.FOLDER_LIST_FILE + " names it; the backup is incomplete")));
+            }
+        }
         if (subscriptions != null) {
             Set<String> names = new TreeSet<>(subscriptions);
             folders.stream()
@@ -125,9 +138,12 @@ public final class MaildirReader {
                 : CourierFiles.readKeywords(directory);
         Set<String> warnings = new TreeSet<>();
         List<SourceFolder.Message> messages = new ArrayList<>();
+        Map<String, Long> missingUids = new HashMap<>(removed ? Map.of() : uidList.uidsByBaseName());
+        deletedBaseNames.forEach(baseName -> missingUids.putIfAbsent(baseName, 0L));
         for (Path file : MaildirFormat.listMessageFiles(directory)) {
             String fileName = file.getFileName().toString();
             String baseName = MaildirFormat.getBaseName(fileName);
+            missingUids.remove(baseName);
             Set<String> losses = new TreeSet<>();
             List<String> flags = new ArrayList<>(keywordsByBaseName.getOrDefault(baseName, List.of()));
             MaildirFormat.getFlagLetters(fileName).chars().forEach(letter -> {
@@ -175,9 +191,7 @@ public final class MaildirReader {
                     List.copyOf(losses),
                     content));
         }
-        if (!removed) {
-            messages.addAll(listMissingFiles(directory, uidList, messages));
-        }
+        messages.addAll(listMissingFiles(directory, missingUids));
         messages.sort(Comparator.comparingLong(
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
                 .thenComparing(SourceFolder.Message::internalDate)
@@ -195,14 +209,16 @@ public final class MaildirReader {
                         List.copyOf(warnings));
     }
 
-    /** Returns an unreadable message for each exported file that {@code uidList} names and {@code messages} lack. */
-    private static List<SourceFolder.Message> listMissingFiles(
-            Path directory, UidList uidList, List<SourceFolder.Message> messages) {
-        Set<Long> presentUids = messages.stream().map(SourceFolder.Message::uid).collect(Collectors.toSet());
+    /**
+     * Returns an unreadable message for each exported base name in {@code missingUids}.
+     *
+     * @param missingUids the UID of each missing file, or 0 for a file of the deleted list
+     */
+    private static List<SourceFolder.Message> listMissingFiles(Path directory, Map<String, Long> missingUids) {
         List<SourceFolder.Message> missing = new ArrayList<>();
-        uidList.uidsByBaseName().forEach((baseName, uid) -> {
+        missingUids.forEach((baseName, uid) -> {
             MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(baseName);
-            if (exported != null && !presentUids.contains(uid)) {
+            if (exported != null) {
                 missing.add(new SourceFolder.Message(
                         Origin.MAILDIR,
                         baseName,
@@ -216,7 +232,8 @@ public final class MaildirReader {
                         List.of(),
                         () -> {
                             throw new IOException(
-                                    "the file is missing, although " + MaildirFormat.UID_LIST_FILE
+                                    "the file is missing, although "
+                                            + (uid == 0 ? MaildirFormat.DELETED_LIST_FILE : MaildirFormat.UID_LIST_FILE)
                                             + " names it; the backup is incomplete, or a server has expunged the message from it");
                         }));
             }
@@ -237,10 +254,10 @@ public final class MaildirReader {
         return valid;
     }
 
-    private static UidList readUidList(Path file) throws IOException {
+    static UidList readUidList(Path file) throws IOException {
         List<String> lines = MaildirFormat.readControlFile(file);
         if (lines.isEmpty()) {
-            return new UidList(0, 0, Map.of());
+            return UidList.EMPTY;
         }
         Matcher header = matchLine(UID_LIST_HEADER, file, lines, 0);
         int firstGroup = header.group(1) == null ? 3 : 1;
@@ -272,7 +289,11 @@ public final class MaildirReader {
             Path courierFile = root.resolve(CourierFiles.SUBSCRIPTIONS_FILE);
             return Files.exists(courierFile) ? CourierFiles.readSubscriptions(courierFile) : null;
         }
-        List<String> lines = MaildirFormat.readControlFile(file);
+        List<String> lines = MaildirFormat.readLines(file).stream()
+                // A line of spaces is a name only if that folder exists.
+                .filter(line -> !line.isBlank()
+                        || (!line.isEmpty() && Files.isDirectory(root.resolve("." + line.replace('\t', '.')))))
+                .toList();
         boolean hasHeader = lines.indexOf(MaildirFormat.SUBSCRIPTIONS_HEADER) == 0;
         String separatorPattern = hasHeader ? "\t" : "\\.";
         return lines.stream()

@@ -16,6 +16,7 @@ import org.mailrewind.model.FolderNames;
 /**
  * The folder directories of one user's mail, in the Maildir++ layout or nested.
  *
+ * @param directories in ascending order
  * @param brokenLinks the symbolic links in the tree whose targets are unavailable and may be directories with mail
  */
 record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
@@ -30,7 +31,7 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
                 start,
                 FolderNames.MAX_DEPTH,
                 (path, attributes) -> attributes.isDirectory()
-                        ? Files.isDirectory(path.resolve("cur")) || Files.isDirectory(path.resolve("new"))
+                        ? isFolderDirectory(path)
                         : attributes.isSymbolicLink() && mayHoldMail(path),
                 FileVisitOption.FOLLOW_LINKS)) {
             entries = paths.sorted().toList();
@@ -48,6 +49,27 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
                 entries.stream()
                         .filter(entry -> entry.startsWith(root) && !Files.isDirectory(entry))
                         .toList());
+    }
+
+    /**
+     * A copy of an export may lack {@code cur} and {@code new}. Any other directory with only a UID list is one of
+     * Dovecot's separate control directories.
+     */
+    private static boolean isFolderDirectory(Path directory) {
+        if (Files.isDirectory(directory.resolve("cur"))
+                || Files.isDirectory(directory.resolve("new"))
+                || Files.exists(directory.resolve(MaildirFormat.DELETED_LIST_FILE))) {
+            return true;
+        }
+        try {
+            return Files.isRegularFile(directory.resolve(MaildirFormat.UID_LIST_FILE))
+                    && (Files.exists(directory.resolve(MaildirFormat.FOLDER_LIST_FILE))
+                            || Files.exists(directory.resolveSibling(MaildirFormat.FOLDER_LIST_FILE))
+                            || MaildirExporter.readListedBaseNames(directory).stream()
+                                    .anyMatch(baseName -> MaildirFormat.findExportedName(baseName) != null));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Excludes messages, which are checked one by one, and the link to the active Sieve script. */

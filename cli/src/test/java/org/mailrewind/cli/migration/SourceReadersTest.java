@@ -438,6 +438,54 @@ class SourceReadersTest {
     }
 
     @Test
+    void refusesAnMboxThatIsNotARegularFile() {
+        assertThatThrownBy(() -> MboxReader.readFolder(Path.of("/dev/zero"), "INBOX", ZoneOffset.UTC))
+                .hasMessageContaining("not a regular file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cur, '', true, false",
+        ".Sent/cur, .Sent/, true, true",
+        "cur, .Sent/, true, true",
+        "cur, .Sent/, false, false",
+        ".Sent/cur, '', false, false"
+    })
+    void listsAMissingExportedFileAsUnreadable(
+            String existingDirectory, String prefix, boolean deleted, boolean removed) throws IOException {
+        String baseName = MaildirFormat.formatExportedBaseName(Instant.EPOCH, 0, "M1", 1, 10);
+        Files.createDirectories(directory.resolve(existingDirectory));
+        writeFile(prefix + "dovecot-uidlist", "3 V7 N2\n" + (deleted ? "" : "1 :" + baseName));
+        writeFile(prefix + "mailrewind-deleted", deleted ? baseName : "");
+        if (removed) {
+            writeFile(prefix + "mailrewind-removed", "");
+        }
+
+        assertThat(MaildirReader.readFolders(directory).stream().flatMap(folder -> folder.messages().stream()))
+                .singleElement()
+                .satisfies(message ->
+                        assertThatThrownBy(message.content()::readEmail).hasMessageContaining("the file is missing"));
+    }
+
+    @Test
+    void ignoresDovecotsControlDirectory() throws IOException {
+        writeFile("cur/a", "Subject: a\n\n");
+        writeFile(".control/dovecot-uidlist", "3 V7 N2\n1 :a\n");
+        assertThat(MaildirReader.readFolders(directory))
+                .extracting(SourceFolder::name)
+                .containsExactly("INBOX");
+    }
+
+    @Test
+    void readsTheSubscriptionOfABlankFolderName() throws IOException {
+        writeFile("subscriptions", "V\t2\n\n \n");
+        writeFile(". /cur/a", "Subject: a\n\n");
+        assertThat(MaildirReader.readFolders(directory))
+                .extracting(SourceFolder::name, SourceFolder::subscribed)
+                .containsExactly(tuple(" ", true));
+    }
+
+    @Test
     void refusesOtherFiles() throws IOException {
         Path file = writeFile("email", "Subject: a\n\n");
         assertThatThrownBy(() -> MboxReader.readFolder(file, "INBOX", ZoneOffset.UTC))
