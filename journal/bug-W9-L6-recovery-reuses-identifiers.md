@@ -33,6 +33,11 @@ use it. The cost is that the operator must finish the upgrade, and that the leve
 `ForcedRecoveryTest.recoveredShardAwaitsFeatureLevel3` and `UpgradePlannerTest` failed with the fix disabled. The script had required deliveries at level 2.
 It now checks the identifiers of any that are accepted there, and again after the upgrade.
 
+**From a survivor of 0.2.0.** Its leader serves without a gap. An upgraded node now refuses a lossy recovery from such a survivor, and the
+command line sends the request only after it has found an upgraded node. `CommandLineTest.forcedRecoveryIsNotSentToAnEarlierRelease` fails
+without the fix. The scenario `old-survivor` now follows the refusal: it upgrades the survivor, recovers, and makes the same checks. It passes.
+The node's refusal has only a unit test of its condition, in `RecoveryRoutesTest`.
+
 **After two resumes.** A folder stored only the last skipped range of MODSEQs. A client that had seen lost entries, and stayed offline until
 after a change and a second resume, therefore kept its lost flags. A model found this by reading `Folder.getSharedModseq`. A folder now keeps
 every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntriesIsResynchronizedAfterASecondResume` failed with only the last range kept.
@@ -40,8 +45,7 @@ every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntr
 ## What no fix can do
 
 - A write that only destroyed disks held is gone; `--accept-data-loss` accepts exactly that.
-- A leader that runs release 0.2.0 reuses identifiers. That program also accepts the command, so no code of this release need take part
-  (`forced_recovery_during_upgrade_reuses_uids.py --scenario old-survivor`).
+- A leader that runs release 0.2.0 reuses identifiers if a node of 0.2.0 gets the request, since no code of this release then takes part.
 - A survivor that was a deposed leader can end with an entry whose `EMAILID` a lost email had (`uncommitted_entry_reuses_email_id.py`).
   Take two executions in which leader A logs an email at position 2, hears nothing more and dies. In the first, the followers received the
   entry, and a client read that email as `M2`. In the second they did not, and a client read another email as `M2`. Both followers are then

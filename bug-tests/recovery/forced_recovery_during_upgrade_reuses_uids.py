@@ -3,7 +3,8 @@
 
 Trigger:  the storage nodes of a 0.2.0 cluster are upgraded, and the front-end is not, so the level stays 2. storage3 misses
           5 emails, the groups are recovered from it, and other emails are offered before and after the front-end's upgrade.
-          With --control, that upgrade precedes the recovery. old-survivor: storage3 runs 0.2.0 until then too.
+          With --control, that upgrade precedes the recovery. old-survivor: storage3 runs 0.2.0 until then too,
+          or until the recovery is refused for that reason.
 Expected: no (UIDVALIDITY, UID) pair and no EMAILID names two different emails.
 Got:      they are reused.
 """
@@ -49,7 +50,15 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         before = read_identifiers(cluster)
         cluster.kill_nodes(1, 2)
         cluster.start_node(3, launcher=old_launcher if has_old_survivor else LAUNCHER)
-        cluster.force_recovery(3)
+        try:
+            cluster.force_recovery(3)
+        except SetupError as refusal:
+            if not has_old_survivor or "runs an earlier release" not in str(refusal):
+                raise
+            cluster.stop_node(3)
+            cluster.start_node(3)
+            has_old_survivor = False
+            cluster.force_recovery(3)
         is_accepted = poll_until(lambda: cluster.try_deliver(ADDRESS, "early") == 250, 15, 1)
         if is_accepted and (reuse := describe_reuse(before, read_identifiers(cluster))):
             return reuse

@@ -28,8 +28,10 @@ import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.ResumeRequest;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.RpcClient;
@@ -160,12 +162,29 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .toList();
         boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
         if (apply) {
+            recoveries.stream()
+                    .filter(recovery -> recovery.leaderless() && recovery.lossy())
+                    .forEach(recovery -> survey.findReport(recovery.survivor().node())
+                            .ifPresent(report -> checkSurvivorUpgraded(recovery.group(), report)));
             recover(request, recoveries);
         }
         return Json.createObject()
                 .put("applied", apply)
                 .put("risk", backend.hasReachedLevel3() ? RISK : RISK + UPGRADE_RISK)
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
+    }
+
+    /** A shard leader of an earlier release serves without a gap. */
+    static void checkSurvivorUpgraded(int group, NodeReport survivor) {
+        if (group != Topologies.COORDINATOR_GROUP
+                && survivor.getSupportedFeatureLevel() < FeatureLevel.RELEASE_0_3.getNumber()) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    survivor.getDescription().getName()
+                            + " runs an earlier release, which would reuse the UIDs of the mail that "
+                            + Topologies.describeGroup(group)
+                            + " loses. Nothing was changed; restart that node on this release first");
+        }
     }
 
     private static ObjectNode describeRecovery(ClusterSurvey survey, Recovery recovery) {

@@ -1,12 +1,15 @@
 package org.mailrewind.admin.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 
 class RecoveryRoutesTest {
@@ -30,6 +33,16 @@ class RecoveryRoutesTest {
 
         assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(List.of(survivor, other), 1, survivor))
                 .isEqualTo(!restored);
+    }
+
+    @Test
+    void shardSurvivorOfAnEarlierReleaseIsRefused() {
+        NodeReport.Builder report = NodeReport.newBuilder();
+        RecoveryRoutes.checkSurvivorUpgraded(
+                0, report.setSupportedFeatureLevel(3).build());
+        NodeReport outdated = report.setSupportedFeatureLevel(2).build();
+        assertThatThrownBy(() -> RecoveryRoutes.checkSurvivorUpgraded(0, outdated))
+                .hasMessageContaining("earlier release");
     }
 
     @ParameterizedTest(name = "{0}")

@@ -23,6 +23,7 @@ import org.mailrewind.cli.local.ClusterDirectory;
 import org.mailrewind.cli.local.ClusterOptions;
 import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.server.config.NodeConfiguration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -231,6 +232,17 @@ final class ClusterCommands extends BaseCommand {
                             description = "Carry it out. Without this, only show what would be done.")
                     boolean accepted)
             throws IOException, InterruptedException {
+        // This also selects an upgraded node for the request, and that node checks the survivors' release.
+        if (accepted
+                && getClient()
+                                .getClusterStatus()
+                                .path("supported_feature_level")
+                                .asInt()
+                        < FeatureLevel.RELEASE_0_3.getNumber()) {
+            throw new IOException(
+                    "every node that answers runs an earlier release, which would reuse the UIDs of lost mail."
+                            + " Nothing was changed; restart the surviving nodes on this release first");
+        }
         ObjectNode body = Json.createObject().put("accept_data_loss", accepted).put("from", nodeName);
         body.set("groups", Json.createArray(Objects.requireNonNullElse(groups, List.of())));
         ObjectNode plan = getClient().post(Resource.of("cluster", "force-recover"), body);

@@ -115,6 +115,14 @@ class CommandLineTest {
     }
 
     @Test
+    void forcedRecoveryIsNotSentToAnEarlierRelease() {
+        addReply(200, "{'feature_level': 2}");
+        assertThat(execute("cluster", "force-recover", "--accept-data-loss")).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("earlier release");
+        assertThat(requests).extracting(Request::target).containsExactly("/api/v1/cluster");
+    }
+
+    @Test
     void aFrozenNodeIsSkipped() throws IOException {
         try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             writeClientFile("'http://127.0.0.1:" + frozen.getLocalPort() + "', ");
