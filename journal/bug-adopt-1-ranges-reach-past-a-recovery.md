@@ -1,6 +1,7 @@
 # A repair's range reached past a forced recovery (adopt-1)
 
-**Found by** models that read the fix of [record-5](bug-record-5-adopted-commit-cancels-later-writes.md).
+**Found by** models that read the fix of [record-5](bug-record-5-adopted-commit-cancels-later-writes.md). An independent tester (a model), area undo,
+found the first case too (replay-8). That script, `adopted_scoped_filter_removes_later_mail.py`, passes now.
 
 **How it showed.** A finished `discard;` repair for one domain was lost by the coordinator and a shard. Its repeat discarded mail that
 was delivered after the recovery. `adopted_filter_repair_discards_later_mail.py` failed before the fix, passed with `--control`, and passes now.
