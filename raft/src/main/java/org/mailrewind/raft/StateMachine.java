@@ -63,6 +63,20 @@ public interface StateMachine<A, R> {
         return Optional.empty();
     }
 
+    /**
+     * Returns the damage that was found when the stored state was opened, until the state is replaced. The replica does not
+     * start with such a state. If {@link #getAppliedIndex()} is 0 meanwhile, the files may hold any entry.
+     */
+    default Optional<? extends Throwable> findOpenFailure() {
+        return Optional.empty();
+    }
+
+    /** Tries again to open files that did not open, because a read error may have passed. */
+    default void retryOpen() throws IOException {}
+
+    /** Saves the files that did not open, if any, because the state is about to be replaced without a proven copy. */
+    default void keepUnopenedFiles() throws IOException {}
+
     /** This replica leads {@code term} and has applied every entry of earlier terms. */
     default void onLeaderStart(long term) {}
 

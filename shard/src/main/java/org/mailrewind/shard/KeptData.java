@@ -75,6 +75,16 @@ record KeptData(Path shardsDirectory) {
     /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */
     Path keepDamagedFiles(int shard, Path source, long timeMs) throws IOException {
         Path directory = getRoot().resolve(ShardReplica.getGroupId(shard) + "-damaged-" + timeMs);
+        linkFiles(shard, source, directory);
+        return directory.resolve("lost-emails.txt");
+    }
+
+    /** Links the files of a database that does not open. */
+    void keepUnopenedFiles(int shard, Path source, long timeMs) throws IOException {
+        linkFiles(shard, source, getRoot().resolve(ShardReplica.getGroupId(shard) + "-unopened-" + timeMs));
+    }
+
+    private static void linkFiles(int shard, Path source, Path directory) throws IOException {
         DurableFiles.createDirectories(directory);
         try (Stream<Path> files = Files.list(source)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -87,6 +97,5 @@ record KeptData(Path shardsDirectory) {
         }
         DurableFiles.sync(directory);
         LOG.warn("Shard {} keeps its damaged files in {}", shard, directory);
-        return directory.resolve("lost-emails.txt");
     }
 }

@@ -84,6 +84,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
                 resources.scanPool);
         undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
         stateMachine = openStateMachine();
+        database.findOpenFailure().ifPresent(_ -> resources.corruptions.increment());
         mailboxService = new MailboxService(this, resources);
         controlService = new ControlService(this, undo, resources.scanPool);
         maintenance = new Maintenance(this, resources);
@@ -94,13 +95,12 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         try {
             return new ShardStateMachine(database, undo::apply, new MachineListener(), resources.checkpointPool);
         } catch (RuntimeException e) {
-            if (Failures.findCorruption(e).isEmpty()) {
+            Optional<StorageException> corruption = Failures.findCorruption(e);
+            if (corruption.isEmpty()) {
                 database.close();
                 throw e;
             }
-            LOG.error("Shard {} is corrupt; rebuilding it from a checkpoint and the log", shard, e);
-            resources.corruptions.increment();
-            database.clear();
+            database.closeDamagedFiles(corruption.get());
             return new ShardStateMachine(database, undo::apply, new MachineListener(), resources.checkpointPool);
         }
     }
@@ -418,6 +418,11 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         public Optional<Path> onSalvage(Path source) throws IOException {
             return Optional.of(
                     new KeptData(resources.options.dataDirectory()).keepDamagedFiles(shard, source, getTimeMs()));
+        }
+
+        @Override
+        public void onUnopenedFilesDiscard(Path source) throws IOException {
+            new KeptData(resources.options.dataDirectory()).keepUnopenedFiles(shard, source, getTimeMs());
         }
 
         @Override

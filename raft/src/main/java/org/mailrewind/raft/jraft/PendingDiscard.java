@@ -18,17 +18,20 @@ final class PendingDiscard {
     private static final Duration PROOF_TIMEOUT = Duration.ofHours(6);
 
     private final LogPosition requiredEntry;
+    private final LogPosition salvageableEntry;
     private final DiskOperation discard;
     private final AtomicBoolean requestInFlight = new AtomicBoolean();
     private volatile boolean proven;
 
-    PendingDiscard(LogPosition requiredEntry, DiskOperation discard) {
+    PendingDiscard(LogPosition requiredEntry, LogPosition salvageableEntry, DiskOperation discard) {
+        this.salvageableEntry = salvageableEntry;
         this.requiredEntry = requiredEntry;
         this.discard = discard;
     }
 
-    LogPosition getRequiredEntry() {
-        return requiredEntry;
+    /** Returns the last entry that a forced recovery could use. */
+    LogPosition getSalvageableEntry() {
+        return salvageableEntry;
     }
 
     boolean isProven() {

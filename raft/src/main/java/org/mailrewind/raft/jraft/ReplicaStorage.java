@@ -116,6 +116,38 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         if (getCheckpointIndex() + 1 < log.getFirstIndex() || stateMachine.getAppliedIndex() > getLastIndex()) {
             throw new Checkpoint.DamagedException("the checkpoint and the log lack entries that were applied", null);
         }
+        if (isAppliedIndexUnknown()
+                && (directory.isRolledBack()
+                        || directory.isRestored()
+                        || directory.hasStartedEmpty()
+                        || findLastPossibleEntry().index() > getLastIndex())) {
+            throw new Checkpoint.DamagedException(
+                    "the state does not open, and may hold entries that the log lacks", null);
+        }
+    }
+
+    private boolean isAppliedIndexUnknown() {
+        return stateMachine.findOpenFailure().isPresent() && stateMachine.getAppliedIndex() == 0;
+    }
+
+    /** Like {@link #getLastEntry}, but includes the recorded entries that a state which does not open may hold. */
+    LogPosition findLastPossibleEntry() throws IOException {
+        return !isAppliedIndexUnknown()
+                ? getLastEntry()
+                : getLastEntry()
+                        .max(directory.getCommitHistory().getLastEntry())
+                        .max(directory.readDiscardedEntry())
+                        .max(new LogPosition(0, 1));
+    }
+
+    /** A damaged state without a log is discarded later, which must not hide that the replica has lost its votes too. */
+    void recordMissingLog() throws IOException {
+        if (isEmpty() && !directory.isRolledBack() && !directory.isRestored()) {
+            directory.markRestored();
+        }
+        if (isEmpty()) {
+            recoverAppliedTerm();
+        }
     }
 
     /** Removes the entries that the checkpoint includes, and any damage among them. */
@@ -151,6 +183,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     }
 
     void keepDiscardedState() throws IOException {
+        stateMachine.keepUnopenedFiles();
         applyReadableEntries();
         stateMachine.keepDiscardedState();
     }
@@ -184,6 +217,8 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
      * state, followed by the log up to its first damaged entry.
      */
     void salvage(NodeAddress self) throws IOException {
+        stateMachine.retryOpen();
+        stateMachine.keepUnopenedFiles();
         if (stateMachine.getAppliedIndex() == 0 && canStartFromCheckpoint()) {
             directory.markRolledBack(LogPosition.EMPTY);
             stateMachine.reset();

@@ -138,7 +138,7 @@ final class ReplicaSupervisor<A, R> {
             return conflicting;
         }
         PendingDiscard pending = pendingDiscard;
-        return pending == null || salvageFailed ? LogPosition.EMPTY : pending.getRequiredEntry();
+        return pending == null || salvageFailed ? LogPosition.EMPTY : pending.getSalvageableEntry();
     }
 
     Optional<String> findFailure() {
@@ -291,6 +291,11 @@ final class ReplicaSupervisor<A, R> {
             directory.markDiverged();
             diverged = false;
         }
+        Optional<? extends Throwable> openFailure = stateMachine.findOpenFailure();
+        if (openFailure.isPresent()) {
+            recordFailure(RecoveryAction.RESET_STATE, openFailure.get());
+            storage.recordMissingLog();
+        }
         if (directory.isDiverged()) {
             recordFailure(
                     RecoveryAction.REBUILD_FROM_PEERS, new IOException("its data differs from that of its peers"));
@@ -336,6 +341,7 @@ final class ReplicaSupervisor<A, R> {
                     storage.verifyLog();
                 }
                 case RESET_STATE -> {
+                    stateMachine.retryOpen();
                     storage.checkLogCoversState();
                     storage.verifyCheckpoint();
                     storage.verifyLog();
@@ -378,7 +384,8 @@ final class ReplicaSupervisor<A, R> {
         recordFailure(action, damage);
         failureReason = String.valueOf(damage.getMessage());
         // No peer may have received a failed leader's last entries, and no client was told of them.
-        LogPosition entry = finalCommit != null ? finalCommit : storage.getLastEntry();
+        LogPosition entry = finalCommit != null ? finalCommit : storage.findLastPossibleEntry();
+        LogPosition salvageableEntry = finalCommit != null ? finalCommit : storage.getLastEntry();
         if (pendingDiscard == null) {
             LOG.error(
                     "Group {} keeps its data on {} until a peer proves an intact copy up to {}",
@@ -387,7 +394,7 @@ final class ReplicaSupervisor<A, R> {
                     entry,
                     damage);
         }
-        pendingDiscard = new PendingDiscard(entry, () -> {
+        pendingDiscard = new PendingDiscard(entry, salvageableEntry, () -> {
             if (action == RecoveryAction.REPAIR_LOG
                     && damage instanceof DamagedLogException logDamage
                     && neededAction.get() == action) {

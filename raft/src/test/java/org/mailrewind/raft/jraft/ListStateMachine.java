@@ -31,6 +31,11 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     volatile Path stateDirectory;
 
+    /** Simulates stored files that do not open, until the next {@link #reset}. */
+    volatile Throwable openFailure;
+
+    volatile boolean hasKeptUnopenedFiles;
+
     private volatile long appliedIndex;
     private volatile Executor writeRetrier = Runnable::run;
 
@@ -97,7 +102,18 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     }
 
     @Override
+    public Optional<Throwable> findOpenFailure() {
+        return Optional.ofNullable(openFailure);
+    }
+
+    @Override
+    public void keepUnopenedFiles() {
+        hasKeptUnopenedFiles |= openFailure != null;
+    }
+
+    @Override
     public void reset() {
+        openFailure = null;
         values.clear();
         appliedIndex = 0;
         resetCount.incrementAndGet();

@@ -121,6 +121,53 @@ class MultipleFaultTest {
         waitForFailure(first, "lost log entries");
     }
 
+    private static void startWithUnopenedState(Node node) throws IOException {
+        ListStateMachine state = new ListStateMachine();
+        state.openFailure = new IOException("injected failure");
+        node.startWith(state);
+    }
+
+    @Test
+    void unopenedStateIsRebuiltFromACompleteLogWithoutPeers() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.nodes.forEach(Node::kill);
+        startWithUnopenedState(first);
+        assertThat(first.state.resetCount).hasValue(1);
+        second.start();
+        third.start();
+        cluster.waitForValues("old");
+    }
+
+    @ParameterizedTest(name = "the log is missing: {0}")
+    @ValueSource(booleans = {false, true})
+    void unopenedStateBesideAnIncompleteLogWaitsForAProof(boolean isLogMissing) throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.nodes.forEach(Node::kill);
+        if (isLogMissing) {
+            first.wipeDisk();
+        } else {
+            damageFile(first.findFile("0000000000000001.wal"), "old");
+        }
+        startWithUnopenedState(first);
+        assertThat(first.group.findFailure().orElse("")).contains("the damaged data is kept");
+        assertThat(first.state.resetCount).hasValue(0);
+
+        second.start();
+        third.start();
+        cluster.waitForValues("old");
+        assertThat(first.state.openFailure).isNull();
+    }
+
+    @Test
+    void forcedRecoveryKeepsUnopenedFiles() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.nodes.forEach(Node::kill);
+        damageFile(first.findFile("0000000000000001.wal"), "old");
+        startWithUnopenedState(first);
+        first.group.forceRecover().join();
+        assertThat(first.state.hasKeptUnopenedFiles).isTrue();
+    }
+
     @Test
     void peerWithUndetectedDamageIsNoProof() throws IOException {
         appendAfterDemotion();

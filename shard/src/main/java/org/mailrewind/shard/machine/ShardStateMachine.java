@@ -87,6 +87,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             return Optional.empty();
         }
 
+        /** See {@link StateMachine#keepUnopenedFiles}. */
+        default void onUnopenedFilesDiscard(Path source) throws IOException {}
+
         /** See {@link CheckpointScan.Repairer}. Any thread may call this. */
         default boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
             return false;
@@ -240,7 +243,36 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public Optional<Path> findStateDirectory() {
-        return Optional.of(database.getGenerationDirectory());
+        return Optional.of(database.findUnopenedDirectory().orElseGet(database::getGenerationDirectory));
+    }
+
+    @Override
+    public Optional<StorageException> findOpenFailure() {
+        return database.findOpenFailure();
+    }
+
+    @Override
+    public void retryOpen() throws IOException {
+        if (database.findUnopenedDirectory().isEmpty()) {
+            return;
+        }
+        listener.onStateReplacement();
+        shard.close();
+        try {
+            database.retryOpen();
+            reopen();
+        } catch (StorageException e) {
+            database.closeDamagedFiles(e);
+            reopen();
+        }
+    }
+
+    @Override
+    public void keepUnopenedFiles() throws IOException {
+        Optional<Path> source = database.findUnopenedDirectory();
+        if (source.isPresent()) {
+            listener.onUnopenedFilesDiscard(source.get());
+        }
     }
 
     @Override

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
@@ -37,8 +39,13 @@ public final class Database implements AutoCloseable {
     private volatile boolean closing;
     private long generationNumber;
     private volatile Generation generation;
+    private volatile @Nullable StorageException openFailure;
+    private volatile @Nullable Path unopenedDirectory;
 
-    /** Opens or creates the database. One that is corrupt is replaced by an empty one, which Raft then rebuilds. */
+    /**
+     * Opens or creates the database. Corrupt files may be the last copy, so they stay until the caller replaces the rows:
+     * see {@link #findOpenFailure}.
+     */
     public Database(StorageEngine engine, Path directory) throws IOException {
         this.engine = engine;
         this.directory = Files.createDirectories(directory);
@@ -55,19 +62,77 @@ public final class Database implements AutoCloseable {
                 deleteRecursively(entry);
             }
         }
-        generation = openOrDiscard(engine, current);
-    }
-
-    private static Generation openOrDiscard(StorageEngine engine, Path path) throws IOException {
         try {
-            return new Generation(engine, path);
+            generation = openStoredGeneration(current);
         } catch (StorageException e) {
             if (e.getKind() != StorageException.Kind.CORRUPT) {
-                throw new IOException("cannot open " + path + ": " + e.getMessage(), e);
+                throw new IOException("cannot open " + current + ": " + e.getMessage(), e);
             }
-            LOG.error("The database in {} is corrupt; rebuilding it from a checkpoint and the log", path, e);
-            deleteRecursively(path);
-            return new Generation(engine, path);
+            generation = openPlaceholder(current, e);
+        }
+    }
+
+    /** RocksDB deletes the files that its MANIFEST does not list, so the MANIFEST is verified first. */
+    private Generation openStoredGeneration(Path path) throws IOException {
+        if (containsDataFiles(path)) {
+            ManifestFile.verifyCurrentFile(path);
+        }
+        AtomicReference<@Nullable StorageException> segmentFailure = new AtomicReference<>();
+        Generation opened = new Generation(engine, path, segmentFailure::set);
+        openFailure = segmentFailure.get();
+        unopenedDirectory = null;
+        return opened;
+    }
+
+    private Generation openPlaceholder(Path damagedDirectory, StorageException failure) throws IOException {
+        LOG.error("The database in {} is corrupt", damagedDirectory, failure);
+        if (!containsDataFiles(damagedDirectory)) {
+            deleteRecursively(damagedDirectory);
+            return new Generation(engine, damagedDirectory);
+        }
+        Generation placeholder = new Generation(engine, Files.createTempDirectory(directory, "placeholder-"));
+        openFailure = failure;
+        unopenedDirectory = damagedDirectory;
+        return placeholder;
+    }
+
+    private static boolean containsDataFiles(Path path) throws IOException {
+        return Files.exists(path) && listDirectory(path).stream().anyMatch(Database::isDataFile);
+    }
+
+    static boolean isDataFile(Path file) {
+        String name = file.getFileName().toString();
+        return name.endsWith(".sst") || name.endsWith(".blob") || BodySegmentFiles.isSegmentFile(file);
+    }
+
+    /** Returns the damage that was found when the files were opened, until the rows are replaced. */
+    public Optional<StorageException> findOpenFailure() {
+        return Optional.ofNullable(openFailure);
+    }
+
+    /** Returns the directory of the files that did not open, while an empty placeholder is open instead. */
+    public Optional<Path> findUnopenedDirectory() {
+        return Optional.ofNullable(unopenedDirectory);
+    }
+
+    /** Treats the files as if they had not opened, because the first reads ended with {@code failure}. */
+    public synchronized void closeDamagedFiles(StorageException failure) throws IOException {
+        Generation damaged = generation;
+        damaged.retire(false).join();
+        generation = openPlaceholder(damaged.directory, failure);
+    }
+
+    /** Replaces the placeholder, if any, with the stored files if they open now. Open snapshots then start to fail. */
+    public synchronized void retryOpen() throws IOException {
+        Path path = unopenedDirectory;
+        if (path != null) {
+            Generation placeholder = generation;
+            try {
+                generation = openStoredGeneration(path);
+                placeholder.retire(true);
+            } catch (StorageException e) {
+                LOG.debug("The database in {} still does not open", path, e);
+            }
         }
     }
 
@@ -174,7 +239,7 @@ public final class Database implements AutoCloseable {
         Files.createDirectory(temporary);
         for (Path file : files) {
             String name = file.getFileName().toString();
-            if (name.endsWith(".sst") || name.endsWith(".blob") || BodySegmentFiles.isSegmentFile(file)) {
+            if (isDataFile(file)) {
                 Files.createLink(temporary.resolve(name), file);
             } else {
                 sync(Files.copy(file, temporary.resolve(name)));
@@ -196,6 +261,12 @@ public final class Database implements AutoCloseable {
             throw e;
         }
         previous.retire(true);
+        Path replaced = unopenedDirectory;
+        openFailure = null;
+        unopenedDirectory = null;
+        if (replaced != null) {
+            deleteRecursively(replaced);
+        }
     }
 
     /** Reads a value for a peer whose copy is damaged. */

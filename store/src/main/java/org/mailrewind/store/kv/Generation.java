@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.Checkpoint;
@@ -66,10 +67,21 @@ final class Generation {
     }
 
     Generation(StorageEngine engine, Path directory) {
+        this(engine, directory, failure -> {
+            throw failure;
+        });
+    }
+
+    /** Passes a missing or truncated segment file to {@code segmentFailureHandler}, and opens unless that throws. */
+    Generation(StorageEngine engine, Path directory, Consumer<StorageException> segmentFailureHandler) {
         this(engine, directory, false);
         try (Snapshot rows = new Snapshot(this, true)) {
             List<BodySegment> segments = BodySegmentTable.listSegments(rows);
-            segmentFiles.checkSizes(segments);
+            try {
+                segmentFiles.checkSizes(segments);
+            } catch (StorageException e) {
+                segmentFailureHandler.accept(e);
+            }
             segmentFiles.deleteOtherFiles(segments, Long.MAX_VALUE);
         } catch (StorageException e) {
             retire(false).join();

@@ -3,6 +3,7 @@ package org.mailrewind.store.kv;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -13,6 +14,7 @@ import java.util.zip.CRC32C;
  */
 final class ManifestFile {
     static final String NAME_PREFIX = "MANIFEST-";
+    static final String POINTER_NAME = "CURRENT";
 
     private static final int BLOCK_BYTES = 32 << 10;
 
@@ -23,6 +25,22 @@ final class ManifestFile {
     private static final byte LAST_FRAGMENT = 4;
 
     private ManifestFile() {}
+
+    /** @throws StorageException unless the file CURRENT in {@code directory} names an intact MANIFEST */
+    static void verifyCurrentFile(Path directory) {
+        Path pointer = directory.resolve(POINTER_NAME);
+        BlobFile.checkIntact(pointer, !Files.notExists(pointer));
+        String name;
+        try {
+            name = Files.readString(pointer, StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw StorageException.of(pointer, e);
+        }
+        BlobFile.checkIntact(pointer, name.matches(NAME_PREFIX + "\\d+\n"));
+        Path file = directory.resolve(name.strip());
+        BlobFile.checkIntact(file, !Files.notExists(file));
+        verifyRecords(file);
+    }
 
     /** @throws StorageException unless the file consists of intact records */
     static void verifyRecords(Path file) {

@@ -2,6 +2,7 @@ package org.mailrewind.store.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
@@ -317,7 +318,7 @@ class BodySegmentTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void databaseWithAMissingOrTruncatedSegmentOpensEmpty(boolean truncated) throws IOException {
+    void databaseWithAMissingOrTruncatedSegmentKeepsItsRows(boolean truncated) throws IOException {
         try (Replica replica = new Replica("replica", null)) {
             replica.putValues(0, 3);
         }
@@ -326,8 +327,13 @@ class BodySegmentTest {
         if (truncated) {
             Files.write(file, createValue(0, VALUE_BYTES));
         }
-        try (Replica replica = new Replica("replica", null)) {
-            assertThat(replica.rows.get(Family.BODIES, getKey(0))).isNull();
+        try (Database database = new Database(engine, directory.resolve("replica"));
+                Snapshot snapshot = database.openSnapshot()) {
+            assertThat(database.findOpenFailure()).isPresent();
+            assertThatThrownBy(() -> snapshot.get(Family.BODIES, getKey(2))).isInstanceOf(StorageException.class);
+            if (truncated) {
+                assertThat(snapshot.get(Family.BODIES, getKey(0))).isEqualTo(createValue(0, VALUE_BYTES));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,47 @@ class SalvageTest {
     void readErrorIsDamageButLackOfResourcesIsNot(String message, StorageException.Kind expected) {
         Status status = new Status(Status.Code.IOError, Status.SubCode.None, message);
         assertThat(StorageException.of(new RocksDBException(status)).getKind()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".sst, true", ".sst, false", "MANIFEST-, true", "MANIFEST-, false", "CURRENT, true", "CURRENT, false"})
+    void filesThatDoNotOpenStayUntilTheRowsAreReplaced(String namePart, boolean isMissing) throws IOException {
+        byte[] key = createBytes(1, 12);
+        try (Database database = new Database(engine, directory);
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            buffer.put(Family.STATE, key, key);
+            buffer.put(Family.HISTORY, key, key);
+            buffer.commit();
+        }
+        Path file = findFile(directory.resolve("1"), namePart);
+        byte[] content = Files.readAllBytes(file);
+        Files.delete(file);
+        if (!isMissing) {
+            Files.write(file, Arrays.copyOf(content, content.length - 3));
+        }
+        new Database(engine, directory).close();
+
+        try (Database database = new Database(engine, directory)) {
+            assertThat(database.findOpenFailure()).isPresent();
+            Files.write(file, content);
+            database.retryOpen();
+            assertThat(database.findOpenFailure()).isEmpty();
+            try (Snapshot snapshot = database.openSnapshot()) {
+                assertThat(snapshot.get(Family.STATE, key)).isEqualTo(key);
+            }
+
+            database.closeDamagedFiles(new StorageException(StorageException.Kind.CORRUPT, "injected failure", null));
+            assertThat(directory.resolve("1")).exists();
+            database.clear();
+            assertThat(database.findOpenFailure()).isEmpty();
+            assertThat(directory.resolve("1")).doesNotExist();
+        }
+    }
+
+    private static Path findFile(Path parent, String namePart) {
+        return parent.toFile()
+                .listFiles((_, name) -> name.contains(namePart))[0]
+                .toPath();
     }
 
     private static byte[] createBytes(int seed, int length) {
