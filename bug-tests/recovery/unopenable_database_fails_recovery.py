@@ -4,7 +4,7 @@
 Trigger:  storage1 has cut its log, and the other nodes are lost. A file of its database and of its checkpoint is damaged.
           table: the smallest table file is emptied. manifest: the first 4 KiB of RocksDB's MANIFEST are zeroed.
           With --control, nothing is damaged.
-Expected: the shard has a leader after `cluster force-recover`.
+Expected: the shard has a leader after `cluster force-recover`. In the scenario `manifest`, INBOX is unchanged.
 Got:      the command fails in the scenario `manifest`.
 """
 
@@ -36,6 +36,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.create_mailboxes([ADDRESS])
         for _ in range(3):
             cluster.trigger_checkpoint(1, ADDRESS)
+        expected_inbox = cluster.read_inbox(ADDRESS)
         cluster.kill_nodes(1, 2, 3)
         if not arguments.control:
             damage_files(cluster, arguments.scenario)
@@ -46,7 +47,11 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             log_progress(cluster.run_command("cluster", "force-recover", "--accept-data-loss", check=False))
             return cluster.find_leader(0)
 
-        return None if poll_until(try_recovery, 30, 5) else f"shard 0 has no leader: {cluster.describe_status()}"
+        if not poll_until(try_recovery, 30, 5):
+            return f"shard 0 has no leader: {cluster.describe_status()}"
+        if arguments.scenario == "manifest" and (inbox := cluster.read_inbox(ADDRESS)) != expected_inbox:
+            return f"INBOX has {inbox} instead of {expected_inbox}"
+        return None
 
 
 if __name__ == "__main__":

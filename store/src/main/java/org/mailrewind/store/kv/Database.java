@@ -194,12 +194,13 @@ public final class Database implements AutoCloseable {
      */
     public void salvage(@Nullable Path checkpoint) throws IOException {
         Path copy = directory.resolve("salvaging");
+        Path scratchDirectory = directory.resolve("rebuilding");
         try {
             try (Salvage salvage = new Salvage(engine, copy)) {
                 if (checkpoint == null) {
                     salvage.copyFrom(generation);
                 } else {
-                    salvage.copyFrom(checkpoint);
+                    salvage.copyFrom(checkpoint, scratchDirectory);
                 }
             } catch (RocksDBException | StorageException e) {
                 throw new IOException(e.getMessage(), e);
@@ -207,6 +208,7 @@ public final class Database implements AutoCloseable {
             install(copy);
         } finally {
             deleteRecursively(copy);
+            deleteRecursively(scratchDirectory);
         }
     }
 

@@ -1,11 +1,14 @@
 package org.mailrewind.store.kv;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,7 +17,7 @@ import java.util.zip.CRC32C;
  */
 final class ManifestFile {
     static final String NAME_PREFIX = "MANIFEST-";
-    static final String POINTER_NAME = "CURRENT";
+    private static final String POINTER_NAME = "CURRENT";
 
     private static final int BLOCK_BYTES = 32 << 10;
 
@@ -22,6 +25,7 @@ final class ManifestFile {
     private static final int FRAGMENT_HEADER_BYTES = 7;
 
     private static final byte FULL_FRAGMENT = 1;
+    private static final byte FIRST_FRAGMENT = 2;
     private static final byte LAST_FRAGMENT = 4;
 
     private ManifestFile() {}
@@ -40,6 +44,41 @@ final class ManifestFile {
         Path file = directory.resolve(name.strip());
         BlobFile.checkIntact(file, !Files.notExists(file));
         verifyRecords(file);
+    }
+
+    /** Writes a MANIFEST of {@code records}, each shorter than a block, and the file CURRENT. It syncs neither. */
+    static void writeCurrentFile(Path directory, List<byte[]> records) throws IOException {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        for (byte[] record : records) {
+            int freeBytes = BLOCK_BYTES - content.size() % BLOCK_BYTES;
+            if (freeBytes < FRAGMENT_HEADER_BYTES) {
+                content.writeBytes(new byte[freeBytes]);
+                freeBytes = BLOCK_BYTES;
+            }
+            int maxLength = freeBytes - FRAGMENT_HEADER_BYTES;
+            if (record.length <= maxLength) {
+                content.writeBytes(encodeFragment(FULL_FRAGMENT, record));
+            } else {
+                content.writeBytes(encodeFragment(FIRST_FRAGMENT, Arrays.copyOf(record, maxLength)));
+                content.writeBytes(encodeFragment(LAST_FRAGMENT, Arrays.copyOfRange(record, maxLength, record.length)));
+            }
+        }
+        String name = NAME_PREFIX + "000001";
+        Files.write(directory.resolve(name), content.toByteArray());
+        Files.writeString(directory.resolve(POINTER_NAME), name + "\n");
+    }
+
+    private static byte[] encodeFragment(byte type, byte[] payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(type);
+        checksum.update(payload);
+        return ByteBuffer.allocate(FRAGMENT_HEADER_BYTES + payload.length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(BlobFile.maskChecksum((int) checksum.getValue()))
+                .putShort((short) payload.length)
+                .put(type)
+                .put(payload)
+                .array();
     }
 
     /** @throws StorageException unless the file consists of intact records */

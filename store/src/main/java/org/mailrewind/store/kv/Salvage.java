@@ -1,5 +1,6 @@
 package org.mailrewind.store.kv;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,8 +42,17 @@ final class Salvage implements AutoCloseable {
         }
     }
 
-    void copyFrom(Path checkpoint) throws RocksDBException {
-        Generation source = Generation.openReadOnly(engine, checkpoint);
+    /** Creates {@code scratchDirectory}, which the caller deletes, if the MANIFEST of {@code checkpoint} is damaged. */
+    void copyFrom(Path checkpoint, Path scratchDirectory) throws IOException, RocksDBException {
+        Path sourceDirectory = checkpoint;
+        try {
+            ManifestFile.verifyCurrentFile(checkpoint);
+        } catch (StorageException e) {
+            LOG.error("Rebuilding the MANIFEST from the table files: {}", e.getMessage());
+            ManifestRebuilder.linkWithNewManifest(engine, checkpoint, scratchDirectory);
+            sourceDirectory = scratchDirectory;
+        }
+        Generation source = Generation.openReadOnly(engine, sourceDirectory);
         try {
             copyFrom(source);
         } finally {

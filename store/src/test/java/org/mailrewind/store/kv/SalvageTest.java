@@ -6,8 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,6 +115,67 @@ class SalvageTest {
             assertThat(database.findOpenFailure()).isEmpty();
             assertThat(directory.resolve("1")).doesNotExist();
         }
+    }
+
+    /** Each round deletes or overwrites a part of the rows, in a table file of its own. */
+    @ParameterizedTest
+    @CsvSource({"0.0", "0.5"})
+    void checkpointWithAZeroedManifestLosesNoRow(double intactFraction) throws IOException {
+        Map<String, String> expectedRows;
+        try (Database database = new Database(engine, directory.resolve("database"))) {
+            for (int round = 1; round <= 6; round++) {
+                try (WriteBuffer buffer = database.openWriteBuffer()) {
+                    for (Family family : EnumSet.range(Family.STATE, Family.ATTACHMENTS)) {
+                        for (int index = 0; index < 60; index += round) {
+                            if (round % 3 == 0) {
+                                buffer.delete(family, createBytes(index, 12));
+                            } else {
+                                buffer.put(
+                                        family,
+                                        createBytes(index, 12),
+                                        createBytes(round, index % 4 == 0 ? 4000 : 100));
+                            }
+                        }
+                    }
+                    buffer.commit();
+                }
+                database.writeCheckpoint(directory.resolve("checkpoint-" + round));
+            }
+            expectedRows = readRows(database);
+            Path checkpoint = directory.resolve("checkpoint-6");
+            Path manifest = findFile(checkpoint, ManifestFile.NAME_PREFIX);
+            byte[] content = Files.readAllBytes(manifest);
+            Arrays.fill(content, (int) (content.length * intactFraction), content.length, (byte) 0);
+            Files.write(manifest, content);
+            database.clear();
+
+            database.salvage(checkpoint);
+
+            assertThat(readRows(database)).isNotEmpty().isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void writtenManifestContinuesAcrossBlocks() throws IOException {
+        for (int recordBytes = 30; recordBytes < 60; recordBytes++) {
+            ManifestFile.writeCurrentFile(directory, Collections.nCopies(3000, createBytes(1, recordBytes)));
+            ManifestFile.verifyCurrentFile(directory);
+        }
+    }
+
+    private static Map<String, String> readRows(Database database) {
+        Map<String, String> rows = new HashMap<>();
+        try (Snapshot snapshot = database.openSnapshot()) {
+            for (Family family : Family.values()) {
+                for (int index = 0; index < 60; index++) {
+                    byte[] value = snapshot.get(family, createBytes(index, 12));
+                    if (value != null) {
+                        rows.put(family + " " + index, value.length + " " + Arrays.hashCode(value));
+                    }
+                }
+            }
+        }
+        return rows;
     }
 
     private static Path findFile(Path parent, String namePart) {
