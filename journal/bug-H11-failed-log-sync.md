@@ -16,17 +16,16 @@ each time.
 
 **Still open.**
 
-- A damaged replica that is one uncommitted entry ahead, after a restart of all nodes, waits for `cluster resume`, which loses
+- A damaged replica that is one uncommitted entry ahead, after a reboot of all nodes, waits for `cluster resume`, which loses
   nothing. No general fix exists (`damaged_log_with_uncommitted_entry_stops_shard.py`). In a second execution, follower B is copied just
   before that entry and then syncs it, the leader answers the client, all lose power, and B is restored. The leader's record of the commit is
   not synced, so all files can be equal in both. Only one disk has lost data undetected, so the second execution must not continue without
   the entry. The damaged log cannot supply it, if the damage includes that entry. Copying it where it is readable was not attempted.
 - A node that cannot read its log at a start exits, and its service manager starts it again. That is intended: treating a read
   error as damage would cut a log that may be intact.
-- A forced recovery fails if RocksDB's `MANIFEST` is damaged in both the database and its checkpoint, and its repetition takes the next best
-  replica (`unopenable_database_fails_recovery.py --scenario manifest`). A database that does not open because of a table file is salvaged.
-  Opening the checkpoint with `best_efforts_recovery` was tried, and failed with the same error. The Java binding has no class for
-  `RepairDB`. Rebuilding the list from the table files was not attempted.
+
+The same wait [without a reboot](bug-H11-uncommitted-entry-fences-majority.md) and the
+[recovery from a damaged MANIFEST](bug-H11-damaged-manifest-fails-recovery.md) are fixed.
 
 **Tests.** `WriteAheadLogTest.repairWritesTheUnsyncedRecordsAgain` failed without the second write, and
 `RecoveryTest.replicaStaysOutOfServiceUntilItsLogIsWritable` without the repair. The latter had expected the halt; it still

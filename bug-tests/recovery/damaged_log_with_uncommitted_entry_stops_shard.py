@@ -2,7 +2,8 @@
 """A damaged replica that is one uncommitted entry ahead stops its shard until `cluster resume` (the rest of known item H11).
 
 Trigger:  the followers are frozen, and the leader logs a command that gets no reply. All three machines reboot, and an earlier
-          record of the leader's log is damaged. With --control, nothing is damaged.
+          record of the leader's log is damaged. With --control, nothing is damaged. In the scenario `same-boot`, only the
+          processes restart.
 Expected: the shard accepts mail within 20 s.
 Got:      it waits for an operator.
 """
@@ -39,7 +40,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                 file.seek(offset)
                 file.write(bytes(4))
         for number in (1, 2, 3):
-            cluster.simulate_reboot(number)
+            if arguments.scenario == "rebooted":
+                cluster.simulate_reboot(number)
             cluster.start_node(number)
         wait_until(lambda: all(map(cluster.get_readiness, (1, 2, 3))), 90, "the nodes to start")
         if poll_until(lambda: cluster.try_deliver(ADDRESS, "after-restart") == 250, 20, 1):
@@ -48,4 +50,5 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22600)
+    run_main(run_scenario, __doc__, 22600,
+             lambda parser: parser.add_argument("--scenario", choices=("rebooted", "same-boot"), default="rebooted"))

@@ -31,7 +31,8 @@ import org.mailrewind.rpc.NodeAddress;
  * chain to follow, and needs the reports of its own hosts.
  *
  * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, so that replicas which a
- * forced recovery has abandoned do not return to service by restarting together.
+ * forced recovery has abandoned do not return to service by restarting together. Its log floor omits the entries of
+ * incomplete voters, which may be uncommitted and in no other log.
  *
  * @param reports the latest report of each peer, all made after this replica started
  * @param floors null until every other voter has reported
@@ -95,7 +96,9 @@ public record RecoveryFence(
         boolean allReported = !voters.isEmpty()
                 && listAwaitedVoters(own).isEmpty()
                 && listEmptiedQuorum(own).isEmpty();
-        if ((majoritySuffices && isInIntactMajority(own)) || (!allReported && continuesUnfencedMajority(own))) {
+        boolean isContinuitySufficient =
+                allReported ? continuous && !isProvenRestored(self, own) : continuesUnfencedMajority(own);
+        if ((majoritySuffices && isInIntactMajority(own)) || isContinuitySufficient) {
             return voterReports
                     .filter(ReplicaReport::isIntact)
                     .map(ReplicaReport::lastEntry)

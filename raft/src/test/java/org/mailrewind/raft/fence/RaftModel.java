@@ -32,7 +32,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         /** A demotion, restarts from a current or empty disk, and an operator who resumes from a majority. */
         RESUMED_MAJORITY,
         /** One replica's log loses entries that its state has applied, without a trace, and another disk is emptied. */
-        CUT_LOG
+        CUT_LOG,
+        /** All restart. One log is cut at damage, which leaves its last position, and another disk may be emptied. */
+        DAMAGED_LOG
     }
 
     /** The production rule, and weakened ones that must fail. */
@@ -211,6 +213,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             if (scenario == Scenario.CUT_LOG && id == CUTTABLE) {
                 cutAppliedLog(state, id, successors);
             }
+            if (scenario == Scenario.DAMAGED_LOG && id == CUTTABLE) {
+                cutDamagedLog(state, id, successors);
+            }
             if (scenario == Scenario.DAMAGE_AND_DEMOTION || scenario == Scenario.RESUMED_MAJORITY) {
                 demoteVoter(state, id, successors);
             }
@@ -261,6 +266,19 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             Step step = new Step(state).set(id, cut, Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)));
             step.restartCount++;
             successors.add(step.finish());
+        }
+    }
+
+    private void cutDamagedLog(State state, int id, List<State> successors) {
+        Disk disk = state.get(id).disk();
+        for (int length = 0; length < disk.log().size() && state.restartCount() < maxRestartCount; length++) {
+            Disk cut = disk.withLog(List.copyOf(disk.log().subList(0, length)))
+                    .withDiscardedEntry(disk.getLastEntry().max(disk.discardedEntry()));
+            Replica intact = state.get(DEMOTABLE);
+            Step step = new Step(state)
+                    .set(id, cut, Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)))
+                    .set(DEMOTABLE, intact.disk(), Role.FOLLOWER, raiseFence(intact));
+            restart(step.finish(), UNRELIABLE, successors);
         }
     }
 

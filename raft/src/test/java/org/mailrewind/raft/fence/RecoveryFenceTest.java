@@ -110,6 +110,14 @@ class RecoveryFenceTest {
         assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
     }
 
+    @ParameterizedTest
+    @CsvSource({"COMPLETE, true", "ANY_DISK_IS_CONTINUOUS, false"})
+    void onlyContinuousReplicasMayIgnoreTheEntriesThatAPeerLost(Rule rule, boolean expectedSafe) {
+        Exploration exploration = explore(new RaftModel(Scenario.DAMAGED_LOG, rule, 2, MAX_RESTART_COUNT, true));
+        System.out.println(rule + " with a damaged log " + exploration);
+        assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
+    }
+
     @Test
     void resumingFromAnIntactMajorityIsSafe() {
         Exploration exploration = explore(new RaftModel(
@@ -160,6 +168,27 @@ class RecoveryFenceTest {
                 peerTerm, entry, voters, false, LogPosition.EMPTY, entry, false, voters, true, Map.of());
         RecoveryFence fence = RecoveryFence.raise(NODES.get(0), true)
                 .withReport(NODES.get(1), peer, new ReplicaReport(7, entry, voters));
+        assertThat(fence.lifted()).isEqualTo(expectedLifted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 30, 40, true", "true, 41, 40, true", "true, 30, 41, false", "false, 30, 40, false"})
+    void uncommittedEntriesOfADamagedLogDoNotFenceAContinuousReplica(
+            boolean continuous, long remainingIndex, long committedIndex, boolean expectedLifted) {
+        List<NodeAddress> voters = NODES.subList(0, 3);
+        ReplicaReport intact = new ReplicaReport(7, new LogPosition(7, 40), voters);
+        ReplicaReport damaged = new ReplicaReport(
+                7,
+                new LogPosition(7, remainingIndex),
+                voters,
+                true,
+                new LogPosition(7, 43),
+                new LogPosition(7, committedIndex),
+                false,
+                voters);
+        RecoveryFence fence = RecoveryFence.raise(NODES.get(0), continuous)
+                .withReport(NODES.get(1), intact, intact)
+                .withReport(NODES.get(2), damaged, intact);
         assertThat(fence.lifted()).isEqualTo(expectedLifted);
     }
 
