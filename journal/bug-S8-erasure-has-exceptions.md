@@ -14,5 +14,17 @@ a leader, and still exits with 1.
 Each of the first four would trade a late erasure for lost mail. Overwriting bodies in place would need no space, but it was not built: a
 segment file is shared with the checkpoint by a hard link, and the checkpoint's rows still point to those bytes and verify their checksums.
 
+**No fix exists for a replica without a leader.** Take an email that only replicas A and B have synced, after which A is cut off. In one execution,
+C catches up and the user expunges the email through B and C. In another, nobody expunges it, C stays behind, and B's disk is emptied. A
+receives the same messages in both. The bound requires that it erases the email in the first, and P1 that it keeps the only copy in the second.
+
+The script's case is narrower, because its replica may have seen the expunge, and the argument does not cover that. Two designs for it were
+examined in the code, and neither was built:
+
+| Design | Obstacle |
+| --- | --- |
+| The replica expires the rows by its own clock. | The horizon and an undo's hold on it are log entries. Let B and C commit the hold, B's disk be emptied and C's be damaged. A is then the survivor, the coordinator repeats the undo, and the mail that it restores is gone. Without further faults, A's rows and segment offsets differ from its peers', so every long partition would end in a full download. |
+| It zeroes the bodies in place, and a peer repairs them if needed. | Headers and small bodies are in table files that the checkpoint shares, and the log's record has the whole email under one checksum. If all three replicas are cut off from each other, all zero the value. None then passes the verification of its checkpoint or can give a proof, so a partition would need a forced recovery. |
+
 **Changed.** The last two cases were silent or only logged. `ResourceLimitTest.erasureLeavesTheMinimumFreeSpace` and
 `BodySegmentTest.compactionLeavesTheSpaceThatItsOwnStepsNeed` check the new conditions for lack of space.
