@@ -24,18 +24,7 @@ than a day gains `DATE_IN_PAST`. The first scan removes an upstream `X-Spam` aft
 with the stored ones. If the input cannot be rebuilt, no answer is logged, and the delivery is counted and logged as not rescanned.
 Everything happens before the answer is logged, so earlier undos replay as before, and no logged field is new.
 
-A transaction with several recipients does not record them all. If one is certainly unknown, and the email would become spam although no symbol is new, that
-recipient's thresholds or weights can be the reason, so it keeps its fields (`RescannerTest.emailWithAnUnknownRecipientBecomesSpamOnlyByANewSymbol`, which failed
-without this rule, and the scenario `blind-copy`).
-
-**Not fixed.**
-
-- rspamd 3.4's scanning workers set `RSPAMD_TASK_FLAG_LEARN_AUTO` on every task (`worker.c`, `rspamd_proxy.c`), and no request header or flag of `protocol.c` clears it.
-  So Bayes autolearning, which is off by default, still needs the documented `learn_condition` (`rescan_trains_bayes.py`). No reply shows that it learned.
-  The controller worker does not set that flag. Scanning through it was not tried: it needs another address than the released `scanner.url`.
-- If an unknown recipient's settings disabled a symbol, the stored email and the reply are the same as after the operator has added that rule. Keeping the verdict then
-  would stop every rescan from catching spam that was sent to blind copies. Likewise, without rspamd's extended fields nothing records a removed upstream `X-Spam`.
-  `rescan_lacks_unrecorded_input.py` has both cases.
+[Unrecorded input and Bayes training](bug-W17-unrecorded-rescan-input.md) have their own file.
 
 **Cost.** A second scan for an email that becomes spam and has other header recipients, or that has a custom `X-Spam-*` field of
 rspamd's. Equal emails of separate transactions no longer share a scan. Some emails that were rescanned now keep their verdict.

@@ -13,7 +13,7 @@ import org.mailrewind.mime.HeaderField;
  *
  * @param action the value of {@code X-Rspamd-Action}; empty if the field is absent
  * @param score the total as {@code X-Spamd-Result} prints it; empty if the field is absent
- * @param senderDomain that of the envelope sender, which the result shows only if From differs; otherwise empty
+ * @param sender the envelope sender, which the result shows only if From differs; otherwise empty
  * @param spamFieldName the name of the field with which the milter marked the email as spam; empty if there is none
  * @param hasAmbiguousSpamField whether the last field can be either the sender's or the milter's {@code spam_header}
  */
@@ -21,7 +21,7 @@ record FirstScan(
         String action,
         String score,
         Map<String, Double> scoresBySymbol,
-        String senderDomain,
+        String sender,
         String spamFieldName,
         String spamFieldValue,
         boolean hasAmbiguousSpamField) {
@@ -35,8 +35,8 @@ record FirstScan(
     private static final Pattern RSPAMD_NAME = Pattern.compile("X-(Spamd|Rspamd)-.*", Pattern.CASE_INSENSITIVE);
     private static final Pattern SCORE = Pattern.compile("\\[" + NUMBER + "\\s");
     private static final Pattern SYMBOL = Pattern.compile(";\\s*(\\w+)\\(" + NUMBER + "\\)");
-    private static final Pattern SENDER_DOMAIN =
-            Pattern.compile(";\\s*FROM_NEQ_ENVFROM\\([\\d.-]+\\)\\[[^\\]]{0,600},[^,\\]]{0,300}@([\\w.-]{1,255})]");
+    private static final Pattern SENDER = Pattern.compile(
+            ";\\s*FROM_NEQ_ENVFROM\\([\\d.-]+\\)\\[[^\\]]{0,600},\\s{0,20}([^,\\]]{0,300}@[\\w.-]{1,255})]");
     private static final Pattern RSPAMD_STATUS = Pattern.compile("(?:Yes|No),\\s+score=" + NUMBER);
     private static final Pattern FLAG_NAME = Pattern.compile("X-Spam(-Flag|-Status)?", Pattern.CASE_INSENSITIVE);
     private static final Pattern FLAG_VALUE = Pattern.compile("yes|true", Pattern.CASE_INSENSITIVE);
@@ -66,7 +66,7 @@ record FirstScan(
         HeaderField spamField = defaultSpamField != null ? defaultSpamField : appendedField;
         Matcher total = SCORE.matcher(result);
         String score = total.find() ? total.group(1) : "";
-        Matcher sender = SENDER_DOMAIN.matcher(result).region(0, Math.min(result.length(), MAX_RESULT_LENGTH));
+        Matcher sender = SENDER.matcher(result).region(0, Math.min(result.length(), MAX_RESULT_LENGTH));
         return new FirstScan(
                 action,
                 score,

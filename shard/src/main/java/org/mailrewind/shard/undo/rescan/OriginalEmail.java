@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -107,6 +106,16 @@ final class OriginalEmail {
         return HeaderBlock.of(header).streamFields().filter(field -> ScannerFields.isScannerField(field.getName()));
     }
 
+    /** Returns the envelope sender of the first scan, or the empty string if its result does not show it. */
+    String findFirstSender() {
+        if (!firstScan.scoresBySymbol().containsKey("FROM_EQ_ENVFROM")) {
+            return firstScan.sender();
+        }
+        List<String> authors = ScanRequest.listAddresses(
+                HeaderBlock.of(header).parseMailboxes("From").limit(2));
+        return authors.size() == 1 ? authors.getFirst() : "";
+    }
+
     List<String> listHeaderRecipients() {
         HeaderBlock fields = HeaderBlock.of(header);
         return ScanRequest.listAddresses(Stream.concat(fields.parseMailboxes("To"), fields.parseMailboxes("Cc")));
@@ -120,15 +129,22 @@ final class OriginalEmail {
                 field -> ScannerFields.isScannerField(field.getName()) && isOwnName.test(field.getName()),
                 output);
         byte[] fields = output.toByteArray();
+        ByteString content = UnsafeByteOperations.unsafeWrap(fields).concat(body);
         if (firstScan.scoresBySymbol().containsKey(FirstScan.UPSTREAM_FLAG_SYMBOL)
                 && HeaderBlock.of(fields).streamFields().noneMatch(FirstScan::isSpamFlag)) {
             // The first scan scored an upstream flag and then removed it.
-            int blankLineSize = fields[fields.length - 2] == '\r' ? 2 : 1;
-            return ByteString.copyFrom(Arrays.copyOf(fields, fields.length - blankLineSize))
-                    .concat(ByteString.copyFromUtf8("X-Spam: Yes\r\n\r\n"))
-                    .concat(body);
+            return appendSpamFlag(content, FirstScan.DEFAULT_SPAM_FIELD);
         }
-        return UnsafeByteOperations.unsafeWrap(fields).concat(body);
+        return content;
+    }
+
+    /** Adds a last field {@code fieldName} with the value Yes to {@code content}, whose header ends with a blank line. */
+    static ByteString appendSpamFlag(ByteString content, String fieldName) {
+        int headerSize = HeaderBlock.findEnd(content.asReadOnlyByteBuffer().slice());
+        int blankLineSize = content.byteAt(headerSize - 2) == '\r' ? 2 : 1;
+        return content.substring(0, headerSize - blankLineSize)
+                .concat(ByteString.copyFromUtf8(fieldName + ": Yes\r\n\r\n"))
+                .concat(content.substring(headerSize));
     }
 
     /** Returns whether the MTA may have broken a long line after the first scan. */

@@ -46,20 +46,29 @@ final class Rescanner {
         if (onlyRecipient == null) {
             comparison.checkRecipients();
             if (reply.isSpam() && !email.getFirstScan().isSpam()) {
+                if (input.hasSeveralRecipients()) {
+                    throw new UnknownInputException(
+                            "it may have had an unknown recipient, whose settings decided the first scan");
+                }
                 List<String> possibleRecipients = Stream.concat(
                                 recipients.stream(),
                                 email.listHeaderRecipients().stream().limit(MAX_HEADER_RECIPIENT_COUNT))
                         .distinct()
                         .toList();
-                if (input.hasSeveralRecipients() && possibleRecipients.size() < 2 && comparison.hasNoNewEvidence()) {
-                    throw new UnknownInputException(
-                            "it had an unknown recipient, whose thresholds or weights may have decided the first scan");
-                }
                 if (possibleRecipients.size() > recipients.size()
                         && !scanner.scan(new ScanRequest(input.sender(), input.client(), possibleRecipients, content))
                                 .isSpam()) {
                     throw new UnknownInputException("it is not spam if its To and Cc addresses were recipients");
                 }
+            }
+        }
+        if (comparison.mayLackUpstreamFlag()) {
+            ByteString flaggedContent =
+                    OriginalEmail.appendSpamFlag(content, email.getFirstScan().spamFieldName());
+            if (comparison.explainsFirstScan(
+                    scanner.scan(new ScanRequest(input.sender(), input.client(), recipients, flaggedContent)))) {
+                throw new UnknownInputException("the first scan may have scored and removed an upstream "
+                        + email.getFirstScan().spamFieldName() + " field");
             }
         }
         return buildAnswer(email, reply, comparison.computeDateDrift());

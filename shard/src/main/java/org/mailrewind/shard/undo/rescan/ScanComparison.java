@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Detects, by the symbols that describe a scan's input, that a rescan did not get the input of the first scan. */
 final class ScanComparison {
@@ -78,10 +79,25 @@ final class ScanComparison {
                 && !selectSymbols(reply.scoresBySymbol(), SENDER_SYMBOLS).isEmpty()) {
             throw new UnknownInputException("the first scan had no valid envelope sender");
         }
-        String domain = sender.substring(sender.lastIndexOf('@') + 1);
-        if (!first.senderDomain().isEmpty() && !first.senderDomain().equalsIgnoreCase(domain)) {
+        String firstSender = email.findFirstSender();
+        if (firstSender.isEmpty()) {
+            return;
+        }
+        if (!getDomain(firstSender).equalsIgnoreCase(getDomain(sender))) {
             throw new UnknownInputException("the first scan had an envelope sender at another domain");
         }
+        if (!normalizeLocalPart(firstSender).equalsIgnoreCase(normalizeLocalPart(sender))) {
+            throw new UnknownInputException("the first scan had an envelope sender with another local part");
+        }
+    }
+
+    private static String getDomain(String address) {
+        return address.substring(address.lastIndexOf('@') + 1);
+    }
+
+    /** rspamd's rules see a local part without its quoting and its tag, and at Gmail without its dots. */
+    private static String normalizeLocalPart(String address) {
+        return address.substring(0, Math.max(0, address.lastIndexOf('@'))).replaceAll("\\+.*|[\"\\\\.\\s]", "");
     }
 
     /** Applies to a transaction with several recipients, of which the rescan knows only this shard's, after aliases. */
@@ -98,12 +114,27 @@ final class ScanComparison {
         }
     }
 
-    /** Returns whether the first scan found every symbol that now adds points. */
-    boolean hasNoNewEvidence() {
-        return first.hasResult()
-                && reply.scoresBySymbol().entrySet().stream()
-                        .filter(symbol -> symbol.getValue() > 0 && !DATE_SYMBOLS.contains(symbol.getKey()))
-                        .allMatch(symbol -> first.scoresBySymbol().containsKey(symbol.getKey()));
+    /**
+     * Returns whether the email may have stopped being spam only because the milter replaced an upstream field with its own
+     * {@code spam_header}. That is excluded if the reply has every symbol that added points to the first result.
+     */
+    boolean mayLackUpstreamFlag() {
+        return first.isSpam()
+                && !first.spamFieldName().isEmpty()
+                && !reply.isSpam()
+                && (!first.hasResult() || streamMissingSymbols().findAny().isPresent());
+    }
+
+    /** Returns whether {@code flaggedReply}, for the email with that upstream field, has the first scan's cause and verdict. */
+    boolean explainsFirstScan(RspamdReply flaggedReply) {
+        return flaggedReply.isSpam() && streamMissingSymbols().allMatch(flaggedReply.scoresBySymbol()::containsKey);
+    }
+
+    private Stream<String> streamMissingSymbols() {
+        return first.scoresBySymbol().entrySet().stream()
+                .filter(symbol -> symbol.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .filter(symbol -> !hasSymbol(symbol) && !DATE_SYMBOLS.contains(symbol));
     }
 
     /** An allow list or a score above the highest threshold ends a scan early. An absent symbol then says nothing. */

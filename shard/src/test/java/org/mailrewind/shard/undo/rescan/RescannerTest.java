@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ScannerFields;
 
@@ -21,6 +22,7 @@ class RescannerTest {
 
     private final List<ScanRequest> requests = new ArrayList<>();
     private String mtaName = "mx";
+    private String sender = "s@example.org";
 
     @ParameterizedTest
     @CsvSource({"add header,X-Spam: Yes||", "reject,X-Spam: Yes||", "rewrite subject,|", "no action,|", "greylist,|"})
@@ -161,16 +163,44 @@ class RescannerTest {
                 .isEqualTo("A: b||");
     }
 
-    @Test
-    void emailWithAnUnknownRecipientBecomesSpamOnlyByANewSymbol() throws Exception {
-        mtaName = "mx (Postfix)";
-        String stored = RESULT + "OLD(5.50)[]||";
-        String reply = "{'action': 'add header', 'symbols': {'%s': {'score': 5.5}}}";
+    @ParameterizedTest
+    @CsvSource({"'',OLD", "'',NEW", "To: bob@example.org|,OLD", "To: bob@example.org|,NEW"})
+    void emailBecomesSpamOnlyIfTheMtaRecordedItsRecipient(String fields, String symbol) throws Exception {
+        String stored = fields + RESULT + "OLD(5.50)[]||";
+        String reply = "{'action': 'add header', 'symbols': {'" + symbol + "': {'score': 5.5}}}";
 
-        assertThatThrownBy(() -> rescan(stored, reply.formatted("OLD"))).hasMessageContaining("unknown recipient");
-        assertThat(rescan(stored, reply.formatted("NEW"))).startsWith("X-Spam: Yes|");
-        assertThat(rescan("To: bob@example.org|" + stored, reply.formatted("OLD")))
-                .startsWith("X-Spam: Yes|");
+        mtaName = "mx (Postfix)";
+        assertThatThrownBy(() -> rescan(stored, reply)).hasMessageContaining("unknown recipient");
+        mtaName = "mx (Postfix) for <ann@example.org>; 1 Jan 2020 00:00:00 +0000";
+        assertThat(rescan(stored, reply)).startsWith("X-Spam: Yes|");
+    }
+
+    @Test
+    void spamStaysIfARemovedUpstreamFlagExplainsTheFirstScan() throws Exception {
+        Function<ScanRequest, String> scoreFlag = _ -> getPostedContent().contains("X-Spam: Yes|")
+                ? "{'action': 'add header', 'symbols': {'UPSTREAM': {'score': 7}}}"
+                : HAM;
+
+        for (String result : List.of("", RESULT + "UPSTREAM(7.00)[]|")) {
+            assertThatThrownBy(() -> rescan("A: b|" + result + "X-Spam: Yes||", scoreFlag))
+                    .hasMessageContaining("upstream X-Spam");
+        }
+        assertThat(rescan("A: b|" + RESULT + "FAULTY(7.00)[]|X-Spam: Yes||", scoreFlag))
+                .isEqualTo("A: b||");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RESULT + "FROM_NEQ_ENVFROM(0.00)[a@example.net,|\t%s]||",
+                "From: %s|" + RESULT + "FROM_EQ_ENVFROM(0.00)[]||"
+            })
+    void localPartThatTheMtaRewroteRejectsTheReply(String stored) throws Exception {
+        assertThatThrownBy(() -> rescan(stored.formatted("root@example.org"), HAM))
+                .hasMessageContaining("another local part");
+        // rspamd reports a sender without its tag and quotes, and at some domains without its dots.
+        sender = "\"Ro.ot+tag\"@example.org";
+        assertThat(rescan(stored.formatted("root@example.org"), HAM)).doesNotContain("X-Spam");
     }
 
     @Test
@@ -196,7 +226,7 @@ class RescannerTest {
     private String rescan(String stored, Function<ScanRequest, String> createReply) throws Exception {
         String content = stored.replace("|", "\r\n");
         ScanInput input = ScanInput.parse(
-                "s@example.org", ("Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
+                sender, ("Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
         ScanAnswer answer = Rescanner.rescan(input, List.of("ann@example.org"), request -> {
             requests.add(request);
             return RspamdReplies.parse(
