@@ -17,10 +17,18 @@ An undo cannot refuse mail that was accepted by an earlier release, or under a f
 
 - **Fix:** from rules version 3, `FilterEvaluator` reads such an email's whole header and gives the script only the fields that it may test. `spamtest` and
   `duplicate` now declare their fields, so they no longer count as testing all, in live delivery too. The shortcut for edited filters skips these emails.
-- **Limit:** if the tested fields themselves exceed 512 KiB, the run is a runtime error, after which RFC 5228 2.10.6 keeps the email in INBOX. No test sees a part
-  of them. Evaluating them would take up to 1.6 GB, so any sender could make a mailbox fail every later undo. A script that takes a field's name from a variable may test all.
+- **Limit:** if the tested fields themselves exceed 512 KiB, the script does not run. Evaluating them would take up to 1.6 GB, so any sender could make a
+  mailbox fail every later undo. A script that takes a field's name from a variable may test all.
 - **Cost:** one read of the whole email, with the memory reservation of a `body` test.
 - **Tests:** `LargeHeaderReplayTest`, which failed without the fix. `header_padding_evades_repair.py` exits with 0.
+
+## Tested fields above the limit
+
+- **Symptom:** such an email counted as a runtime error and went to INBOX. So a repair with an unrelated rule took spam out of Junk.
+- **Fix:** the delivery keeps its recorded verdict, in an undo and in `filter test`, and the replaying node logs it. A recorded discard still becomes INBOX,
+  because the faulty filter may have caused it. `undo report` has no count of these emails.
+- **Tests:** `LargeHeaderReplayTest.testedFieldsAboveTheLimitKeepTheRecordedVerdictUnlessItDiscards` and `header_padding_evades_repair.py --tested`.
+  Both failed without the fix and pass with it.
 
 ## The rest of W16
 

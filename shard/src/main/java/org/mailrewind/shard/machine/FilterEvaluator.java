@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
@@ -104,10 +105,22 @@ public final class FilterEvaluator {
             Predicate<String> folderExists,
             DuplicateTracker duplicates) {
         return evaluateEdited(
-                script, envelope, sizeBytes, header, UnaryOperator.identity(), email, folderExists, duplicates);
+                script,
+                envelope,
+                sizeBytes,
+                header,
+                UnaryOperator.identity(),
+                email,
+                folderExists,
+                duplicates,
+                () -> RUNTIME_ERROR_VERDICT);
     }
 
-    /** Like {@link #evaluate}, but header tests see what {@code headerEditor} returns for the email's header block. */
+    /**
+     * Like {@link #evaluate}, but header tests see what {@code headerEditor} returns for the email's header block.
+     *
+     * @param fallback gives the verdict if the fields that {@code script} may test exceed {@link SieveScript#MAX_HEADER_BYTES}
+     */
     public static Verdict evaluateEdited(
             SieveScript script,
             Envelope envelope,
@@ -116,7 +129,8 @@ public final class FilterEvaluator {
             UnaryOperator<ByteBuffer> headerEditor,
             EmailSource email,
             Predicate<String> folderExists,
-            DuplicateTracker duplicates) {
+            DuplicateTracker duplicates,
+            Supplier<Verdict> fallback) {
         boolean isLargeHeader = isLargeHeader(script.getVersion(), header.remaining());
         try (MemoryBudget.Reservation memory =
                 sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !(script.readsBody() || isLargeHeader)
@@ -127,10 +141,15 @@ public final class FilterEvaluator {
                     ? selectTestedFields(script, headerEditor.apply(readWholeHeader(header, email)))
                     : headerEditor.apply(header);
             return fields == null
-                    ? RUNTIME_ERROR_VERDICT
+                    ? fallback.get()
                     : evaluateReserved(
                             script, envelope, sizeBytes, fields, email, folderExists, duplicates, null, memory);
         }
+    }
+
+    /** Returns the verdict of a logged delivery that a script cannot evaluate: {@code recorded}, unless that discards. */
+    public static Verdict selectFallbackVerdict(Verdict recorded) {
+        return recorded.getTargetsCount() == 0 ? RUNTIME_ERROR_VERDICT : recorded;
     }
 
     /** Returns whether {@link #evaluate} searches the email for the fields beyond {@link SieveScript#MAX_HEADER_BYTES}. */

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
@@ -175,14 +176,16 @@ public final class ControlQueries {
                     if (record.getVerb().hasDeliver() && !deliver.getDuplicate() && record.getPosition() <= until) {
                         EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
                         ByteBuffer header = headers.read(id);
-                        Verdict verdict = FilterEvaluator.evaluate(
+                        Verdict verdict = FilterEvaluator.evaluateEdited(
                                 script,
                                 deliver.getEnvelope(),
                                 deliver.getSizeBytes(),
                                 RepeatHeaders.decodeHeader(deliver, header),
+                                UnaryOperator.identity(),
                                 bodies.openEmail(id, header),
                                 folderExists,
-                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()));
+                                trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()),
+                                () -> FilterEvaluator.selectFallbackVerdict(deliver.getVerdict()));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),

@@ -47,6 +47,22 @@ class LargeHeaderReplayTest extends UndoFixture {
     }
 
     @Test
+    void testedFieldsAboveTheLimitKeepTheRecordedVerdictUnlessItDiscards() {
+        activateFilter(FILE_SPAM + " else { discard; }");
+        uploadEmail("spam", "X-Spam: Yes\r\n" + createPadding("Cc", 600_000) + "\r\nText\r\n");
+        uploadEmail("discarded", createPadding("Cc", 600_000) + "\r\nText\r\n");
+        String repairedSource = FILE_SPAM + " elsif header :is \"Cc\" \"ann\" { discard; }";
+
+        assertThat(call(ControlRequest.newBuilder()
+                                .setTestFilter(TestFilter.newBuilder().setSource(EXTENSIONS + repairedSource)))
+                        .getVerdictChangesList())
+                .extracting(VerdictChange::getNewFolder)
+                .containsExactlyInAnyOrder("INBOX", "Junk");
+        runUndo(createFilterRepair(repairedSource));
+        assertThat(listMessages()).containsExactly("INBOX: discarded", "Junk: spam");
+    }
+
+    @Test
     void testedFieldsAboveTheLimitAreARuntimeError() {
         uploadEmail("padded", createPadding("Cc", 600_000) + "Cc: ann\r\n\r\nText\r\n");
 

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.EmailSource;
@@ -41,9 +42,12 @@ import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.notice.EmailDescriptions;
 import org.mailrewind.store.segment.FieldSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs repair filters on the email of a {@link ReplayReader}'s current record, and reads no more of it than they need. */
 final class RepairEvaluator {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairEvaluator.class);
     private static final FieldSet DESCRIBED_FIELDS = new FieldSet(List.of("date", "from", "subject"));
     private static final EmailSource NO_BODY = () -> {
         throw new IllegalStateException("a script without a body test has read a body");
@@ -202,7 +206,8 @@ final class RepairEvaluator {
                 fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
                 reader.openEmail(emailId, header),
                 folderExists,
-                duplicates);
+                duplicates,
+                () -> keepRecordedVerdict(delivery));
         if (plan.hasVersion3(Math.max(rescanUndo, filterUndo))) {
             DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
             return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
@@ -318,6 +323,15 @@ final class RepairEvaluator {
                 version, getOwnHeader(delivery, header).remaining());
     }
 
+    private static Verdict keepRecordedVerdict(DeliveryOutline delivery) {
+        LOG.warn(
+                "Email {} to {} is not filtered again: its tested header fields exceed {} bytes",
+                delivery.getEmailId(),
+                delivery.parseEnvelope().getRecipient(),
+                SieveScript.MAX_HEADER_BYTES);
+        return FilterEvaluator.selectFallbackVerdict(delivery.getVerdict());
+    }
+
     private Verdict runProgram(
             Program program,
             DecodingVersion version,
@@ -332,13 +346,15 @@ final class RepairEvaluator {
                 : reader.readHeaderFields(delivery.getEmailId(), delivery.isRepeat(), fields);
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         boolean omitsEnvelope = plan.usesShortcuts() && fields != null && !script.readsEnvelope();
-        return FilterEvaluator.evaluate(
+        return FilterEvaluator.evaluateEdited(
                 script,
                 omitsEnvelope ? Envelope.getDefaultInstance() : delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 getOwnHeader(delivery, header),
+                UnaryOperator.identity(),
                 script.readsBody() || hasLargeHeader ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
                 folderExists,
-                duplicates);
+                duplicates,
+                () -> keepRecordedVerdict(delivery));
     }
 }
