@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
@@ -24,6 +25,9 @@ import org.mailrewind.security.PasswordHashes;
  * enforces that on every request, by the login epoch.
  */
 public final class Login {
+    /** The epoch of a mailbox whose logins have never been revoked. */
+    private static final long INITIAL_EPOCH = 1;
+
     private final MailboxClient client;
     private final String address;
     private final String passwordHash;
@@ -31,6 +35,9 @@ public final class Login {
     private volatile long epoch;
 
     private volatile boolean revoked;
+
+    /** Verifies the session's password against a hash. Null unless {@link #epoch} is zero and {@link #passwordHash} is weak. */
+    private volatile @Nullable Function<String, CompletableFuture<Boolean>> rehashVerifier;
 
     private Login(MailboxClient client, String address, Account account) {
         this.client = client;
@@ -62,9 +69,12 @@ public final class Login {
 
     /** Replaces a weak hash in the background. If that does not happen, a later login tries again. */
     public void upgradeWeakHash(LoginVerifier verifier, String verifiedPassword) {
-        if (epoch != 0
-                && client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
-                && PasswordHashes.isWeak(passwordHash)) {
+        if (!PasswordHashes.isWeak(passwordHash)) {
+            return;
+        }
+        if (epoch == 0) {
+            rehashVerifier = hash -> verifier.verifyRehash(verifiedPassword, hash);
+        } else if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
             verifier.rehashIfIdle(
                     verifiedPassword,
                     hash -> client.call(MailboxRequest.newBuilder()
@@ -89,7 +99,7 @@ public final class Login {
      */
     void checkUnlessEnforced() {
         if (epoch == 0) {
-            compareAccount(MailboxAccess.awaitResult(readAccount(client, address)));
+            MailboxAccess.awaitResult(readAccount(client, address).thenCompose(this::compareAccount));
             throwIfRevoked();
         }
     }
@@ -97,21 +107,33 @@ public final class Login {
     /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
     void checkNotRevoked(Duration timeout) {
         MailboxAccess.awaitResult(readAccount(client, address)
-                .thenAccept(this::compareAccount)
+                .thenCompose(this::compareAccount)
                 .exceptionally(_ -> null)
                 .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
         throwIfRevoked();
     }
 
-    private void compareAccount(Account account) {
-        // A rehash changes the hash within an epoch.
-        if (epoch != 0
-                ? account.getLoginEpoch() != epoch
-                : !account.getPasswordHash().equals(passwordHash)) {
-            revoked = true;
-        } else if (epoch == 0 && !revoked) {
-            epoch = account.getLoginEpoch();
+    private CompletableFuture<Void> compareAccount(Account account) {
+        return hasSameCredentials(account).thenAccept(isSame -> {
+            if (!isSame) {
+                revoked = true;
+            } else if (epoch == 0 && !revoked && account.getLoginEpoch() != 0) {
+                epoch = account.getLoginEpoch();
+                rehashVerifier = null;
+            }
+        });
+    }
+
+    /** A rehash changes the hash within an epoch. Without an epoch, only the password tells it from a password change. */
+    private CompletableFuture<Boolean> hasSameCredentials(Account account) {
+        Function<String, CompletableFuture<Boolean>> verifier = rehashVerifier;
+        if (epoch != 0) {
+            return CompletableFuture.completedFuture(account.getLoginEpoch() == epoch);
         }
+        String hash = account.getPasswordHash();
+        return verifier != null && account.getLoginEpoch() == INITIAL_EPOCH && !PasswordHashes.isWeak(hash)
+                ? verifier.apply(hash)
+                : CompletableFuture.completedFuture(hash.equals(passwordHash));
     }
 
     private void throwIfRevoked() {

@@ -3,15 +3,20 @@ package org.mailrewind.imap.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
+import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.security.PasswordHashes;
 
 /** A session that logged in during an upgrade, when its shard had no login epoch. */
 class LoginTest {
@@ -34,6 +39,27 @@ class LoginTest {
         account.setLoginEpoch(3);
         login.checkUnlessEnforced();
         assertThat(login.getEpoch()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"secret,1,true", "other,1,false", "secret,0,false", "secret,2,false"})
+    void onlyARehashKeepsTheSession(String newPassword, long shardEpoch, boolean isRehash) {
+        account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
+        Login weakLogin = Login.readCurrent(
+                _ -> CompletableFuture.completedFuture(
+                        MailboxResponse.newBuilder().setAccount(account).build()),
+                new Address(account.getAddress()));
+        try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
+            weakLogin.upgradeWeakHash(verifier, "secret");
+            account.setPasswordHash(PasswordHashes.hashPassword(newPassword)).setLoginEpoch(shardEpoch);
+
+            if (isRehash) {
+                weakLogin.checkUnlessEnforced();
+                assertThat(weakLogin.getEpoch()).isEqualTo(shardEpoch);
+            } else {
+                assertThatThrownBy(weakLogin::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
+            }
+        }
     }
 
     @Test
