@@ -14,7 +14,7 @@ See [the spool](bug-H8-H15-protocols-2-spool.md) and [header padding](bug-W16-he
 - **Cost:** such an email can wait 1.5 s, or get `451`.
 - **Test:** `ReceivePacerTest` calls a new method, so it could not run without the fix.
 
-These are single runs of a prototype on an overloaded machine. The committed code has the last row's design, but was not measured, nor were 1 MB emails.
+These are single runs of a prototype on an overloaded machine. The committed code has the last row's design.
 
 | Turns per pass, and refusals | Successes, of capacity | Light user's p99, ms |
 | --- | --- | --- |
@@ -25,6 +25,16 @@ These are single runs of a prototype on an overloaded machine. The committed cod
 | 64, never | 91% | 178 |
 | 128, never | 142% | 144 |
 | **128, after 1.5 s** | 92% | 162 |
+
+The committed code passed the script in three of three runs, with a p99 of 111, 99 and 131 ms, at a load average of about 40 on 32 cores.
+These further runs used the script's cluster and command, at the given size. Other work caused most of the load.
+
+| Body | Load average | Successes, of capacity | Light user's p99, ms |
+| --- | --- | --- | --- |
+| 1 MB | 141 | 72% | 471 |
+| 1 MB | 126 | 66% | 141 |
+| 1 MB | 93 | 83% | 93 |
+| 8 KB | 89 | 103% | 236 |
 
 ## S9
 
