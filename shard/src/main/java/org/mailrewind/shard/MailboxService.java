@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -33,6 +34,7 @@ final class MailboxService {
     private final WorkerPool pool;
     private final EmailIntake emailIntake;
     private final WriteLimiter writeLimiter;
+    private final RecipientDeferrals recipientDeferrals = new RecipientDeferrals();
 
     MailboxService(ShardReplica replica, NodeResources resources) {
         this.replica = replica;
@@ -44,14 +46,13 @@ final class MailboxService {
     CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
         return switch (request.getOperationCase()) {
-            case GET_ACCOUNT,
-                    CHECK_RECIPIENT,
-                    LIST_FOLDERS,
-                    OPEN_FOLDER,
-                    POLL,
-                    READ_EMAIL,
-                    FIND_MESSAGES,
-                    MEASURE_MESSAGES -> read(id, request);
+            case GET_ACCOUNT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL, FIND_MESSAGES, MEASURE_MESSAGES ->
+                read(id, request);
+            case CHECK_RECIPIENT ->
+                readConfirmed(id, RequestDeadline.of(request), view -> {
+                    recipientDeferrals.applyCheck(request.getCheckRecipient());
+                    return MailboxQueries.answer(view, id, request);
+                });
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
             case DELIVER -> {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.UploadDeadline;
+import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
@@ -160,6 +162,8 @@ final class Delivery {
                 : reserveInlineCopies(groups.size());
         return runConcurrently(groups, maxGroupsInFlight, this::storeGroup)
                 .thenCompose(_ -> runConcurrently(listCopiesToComplete(), MAX_REQUESTS_IN_FLIGHT, this::completeCopy))
+                .thenCompose(
+                        _ -> runConcurrently(listDeferralRequests(), MAX_REQUESTS_IN_FLIGHT, this::sendDeferralRequest))
                 .thenApply(_ -> {
                     // A full mailbox or a refused header is no failure of the service.
                     copies.stream()
@@ -363,11 +367,45 @@ final class Delivery {
         return sendCopy(copy, DeliverEmail.newBuilder()).thenApply(_ -> copy.outcome);
     }
 
+    /** Lists the requests that keep the refusing mailboxes out of the retry of an SMTP transaction without a reply. */
+    private List<MailboxRequest> listDeferralRequests() {
+        if (server.dialect() != SmtpDialect.SMTP
+                || copies.stream().allMatch(copy -> copy.outcome == DeliveryOutcome.NOT_STORED)) {
+            return List.of();
+        }
+        return copies.stream()
+                .filter(copy -> !copy.refusal.equals(Reply.UNAVAILABLE))
+                .flatMap(copy -> copy.envelopeAddresses.stream()
+                        .map(address -> createDeferralRequest(
+                                new Recipient(address, copy.recipient.mailbox()),
+                                copy.refusal.equals(Reply.OVER_QUOTA)
+                                        ? CheckRecipient.Builder::setDeferForQuota
+                                        : CheckRecipient.Builder::setDeferForHeader)))
+                .toList();
+    }
+
+    private MailboxRequest createDeferralRequest(
+            Recipient recipient, BiConsumer<CheckRecipient.Builder, ByteString> setChange) {
+        CheckRecipient.Builder check = transaction.createCheck(recipient.envelopeAddress());
+        setChange.accept(check, identity.stableFingerprint());
+        return MailboxRequest.newBuilder()
+                .setAddress(recipient.mailbox())
+                .setCheckRecipient(check)
+                .build();
+    }
+
+    /** A failure is ignored: the sender's retry starts a missing deferral, and a timeout ends a remaining one. */
+    private CompletableFuture<?> sendDeferralRequest(MailboxRequest request) {
+        return server.client().call(request).handleAsync((_, _) -> request, channel.eventLoop());
+    }
+
     private Result decideSmtpReply() {
         if (copies.stream().allMatch(copy -> copy.outcome.isDurable())) {
-            if (transaction.hasDeferredRecipient()) {
-                server.quotaDeferrals().endDeferrals(transaction);
-            }
+            // The 250 does not wait for the shards of other recipients.
+            transaction
+                    .getDeferredRecipients()
+                    .forEach(recipient -> sendDeferralRequest(
+                            createDeferralRequest(recipient, CheckRecipient.Builder::setEndDeferral)));
             return new Result(List.of(createAcceptance(copies.getFirst())), false);
         }
         boolean nothingStored = copies.stream().allMatch(copy -> copy.outcome == DeliveryOutcome.NOT_STORED);
@@ -376,10 +414,6 @@ final class Delivery {
             boolean isUnanimous = copies.stream().allMatch(copy -> copy.refusal.equals(refusal));
             return new Result(List.of(isUnanimous ? refusal : Reply.UNAVAILABLE), false);
         }
-        copies.stream()
-                .filter(copy -> copy.refusal.equals(Reply.OVER_QUOTA))
-                .flatMap(copy -> copy.envelopeAddresses.stream())
-                .forEach(address -> server.quotaDeferrals().addDeferral(transaction, address));
         return new Result(List.of(), true);
     }
 

@@ -1,15 +1,20 @@
 package org.mailrewind.smtp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
+import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.IpNetwork;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
@@ -32,6 +37,7 @@ final class MailTransaction implements AutoCloseable {
     private final PathArgument sender;
     private final long declaredSizeBytes;
     private final List<Recipient> recipients = new ArrayList<>();
+    private final Set<Recipient> deferredRecipients = new HashSet<>();
     private final ContentSpool spool;
     private final MessageDigest digest;
     private final MemoryBudget.Reservation envelopeMemory;
@@ -68,6 +74,10 @@ final class MailTransaction implements AutoCloseable {
 
     /** Returns false if the memory budget cannot hold another recipient. */
     boolean tryAddRecipient(Recipient recipient) {
+        return tryReserveRecipient(recipient) && recipients.add(recipient);
+    }
+
+    private boolean tryReserveRecipient(Recipient recipient) {
         // The delivery copies each address into a trace field, a tag and a request.
         long newBytes = envelopeBytes
                 + RECIPIENT_OVERHEAD_BYTES
@@ -78,7 +88,6 @@ final class MailTransaction implements AutoCloseable {
             return false;
         }
         envelopeBytes = newBytes;
-        recipients.add(recipient);
         return true;
     }
 
@@ -93,6 +102,29 @@ final class MailTransaction implements AutoCloseable {
 
     boolean hasDeferredRecipient() {
         return hasDeferredRecipient;
+    }
+
+    /** A recipient beyond the limit or the memory budget is omitted, so its deferral ends only by its timeout. */
+    void addDeferredRecipient(Recipient recipient) {
+        hasDeferredRecipient = true;
+        if (deferredRecipients.size() < SmtpSession.MAX_RECIPIENT_COUNT
+                && !deferredRecipients.contains(recipient)
+                && tryReserveRecipient(recipient)) {
+            deferredRecipients.add(recipient);
+        }
+    }
+
+    Set<Recipient> getDeferredRecipients() {
+        return deferredRecipients;
+    }
+
+    CheckRecipient.Builder createCheck(String envelopeAddress) {
+        byte[] deferralKey = EmailIdentity.startFingerprint(getSender())
+                .digest((declaredSizeBytes + " " + envelopeAddress).getBytes(UTF_8));
+        // Without SIZE, asking for one byte refuses only a full mailbox.
+        return CheckRecipient.newBuilder()
+                .setSizeBytes(Math.max(1, declaredSizeBytes))
+                .setDeferralKey(ByteString.copyFrom(deferralKey));
     }
 
     void markChunked() {

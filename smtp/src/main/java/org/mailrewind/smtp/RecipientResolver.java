@@ -41,21 +41,30 @@ final class RecipientResolver {
 
     record Refusal(Reply reply) implements Resolution {}
 
+    /** A temporary refusal by an existing mailbox. */
+    record Deferral(Recipient recipient, Reply reply) implements Resolution {}
+
+    private static final Reply SEPARATE_TRANSACTION =
+            new Reply(452, "4.5.3 Send this recipient in a separate transaction");
     private static final Refusal UNKNOWN_RECIPIENT = new Refusal(Reply.NO_SUCH_MAILBOX);
 
     private final MailboxClient client;
     private final String envelopeAddress;
-    private final long sizeBytes;
+    private final CheckRecipient check;
 
-    private RecipientResolver(MailboxClient client, String envelopeAddress, long sizeBytes) {
+    private RecipientResolver(MailboxClient client, String envelopeAddress, CheckRecipient check) {
         this.client = client;
         this.envelopeAddress = envelopeAddress;
-        this.sizeBytes = sizeBytes;
+        this.check = check;
     }
 
     /** Tries the whole address and then the address without its {@code +tag}. The future never fails. */
-    static CompletableFuture<Resolution> resolve(ServerContext server, String envelopeAddress, long sizeBytes) {
-        RecipientResolver resolver = new RecipientResolver(server.client(), envelopeAddress, sizeBytes);
+    static CompletableFuture<Resolution> resolve(
+            ServerContext server, MailTransaction transaction, String envelopeAddress) {
+        RecipientResolver resolver = new RecipientResolver(
+                server.client(),
+                envelopeAddress,
+                transaction.createCheck(envelopeAddress).build());
         // RFC 5321 4.5.1 reserves "postmaster" without a domain.
         String address = envelopeAddress.equalsIgnoreCase("postmaster")
                 ? "postmaster@" + server.options().hostName()
@@ -89,7 +98,7 @@ final class RecipientResolver {
     private CompletableFuture<Resolution> checkAddress(String address, boolean mayBeAlias) {
         MailboxRequest request = MailboxRequest.newBuilder()
                 .setAddress(address)
-                .setCheckRecipient(CheckRecipient.newBuilder().setSizeBytes(sizeBytes))
+                .setCheckRecipient(check)
                 .build();
         return client.call(request)
                 .thenCompose(response -> {
@@ -101,16 +110,17 @@ final class RecipientResolver {
                             ? checkAddress(mailbox, false)
                             : CompletableFuture.<Resolution>completedFuture(UNKNOWN_RECIPIENT);
                 })
-                .exceptionally(RecipientResolver::classifyFailure);
+                .exceptionally(failure -> classifyFailure(new Recipient(envelopeAddress, address), failure));
     }
 
     /** Only the shard's word that the mailbox does not exist is a permanent refusal. */
-    private static Resolution classifyFailure(Throwable failure) {
+    private static Resolution classifyFailure(Recipient recipient, Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         FailureCode code = cause instanceof RefusedException refusal ? refusal.getCode() : FailureCode.UNRECOGNIZED;
         return switch (code) {
             case FAILURE_CODE_NO_SUCH_MAILBOX -> UNKNOWN_RECIPIENT;
-            case FAILURE_CODE_OVER_QUOTA -> new Refusal(Reply.OVER_QUOTA);
+            case FAILURE_CODE_OVER_QUOTA -> new Deferral(recipient, Reply.OVER_QUOTA);
+            case FAILURE_CODE_LIMIT_EXCEEDED -> new Deferral(recipient, SEPARATE_TRANSACTION);
             default -> new Refusal(Reply.UNAVAILABLE);
         };
     }

@@ -8,6 +8,6 @@ record ServerContext(
         SmtpDialect dialect,
         MailboxClient client,
         SmtpOptions options,
-        QuotaDeferrals quotaDeferrals,
+
         ReceivePacer receivePacer,
         SmtpMetrics metrics) {}

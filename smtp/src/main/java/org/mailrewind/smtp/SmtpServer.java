@@ -13,8 +13,7 @@ public final class SmtpServer implements Protocol {
     private final ServerContext server;
 
     public SmtpServer(SmtpDialect dialect, MailboxClient client, SmtpOptions options, MeterRegistry registry) {
-        server = new ServerContext(
-                dialect, client, options, new QuotaDeferrals(), new ReceivePacer(), new SmtpMetrics(dialect, registry));
+        server = new ServerContext(dialect, client, options, new ReceivePacer(), new SmtpMetrics(dialect, registry));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.security.Connection;
+import org.mailrewind.smtp.RecipientResolver.Deferral;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.mailrewind.smtp.RecipientResolver.Refusal;
 import org.mailrewind.smtp.RecipientResolver.Resolution;
@@ -176,11 +177,7 @@ final class SmtpSession {
             if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
                 return CompletableFuture.completedFuture(TOO_MANY_RECIPIENTS);
             }
-            if (server.quotaDeferrals().isDeferred(current, path.address())) {
-                return CompletableFuture.completedFuture(new Refusal(Reply.OVER_QUOTA));
-            }
-            // Without SIZE, asking for one byte refuses only a full mailbox.
-            return RecipientResolver.resolve(server, path.address(), Math.max(1, current.getDeclaredSizeBytes()));
+            return RecipientResolver.resolve(server, current, path.address());
         } catch (CommandException e) {
             return CompletableFuture.completedFuture(new Refusal(e.getReply()));
         }
@@ -197,6 +194,10 @@ final class SmtpSession {
                 } else {
                     answerRecipient(current, NO_MEMORY_FOR_RECIPIENT);
                 }
+            }
+            case Deferral deferral -> {
+                current.addDeferredRecipient(deferral.recipient());
+                handler.send(deferral.reply());
             }
             case Refusal refusal -> {
                 if (refusal.reply().equals(Reply.UNAVAILABLE) || refusal.equals(NO_MEMORY_FOR_RECIPIENT)) {

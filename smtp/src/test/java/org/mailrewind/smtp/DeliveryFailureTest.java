@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.RefusedException;
@@ -246,6 +247,25 @@ class DeliveryFailureTest extends SmtpFixture {
                 .expect("452 4.2.2", "250", "452 4.2.2", "354");
         retry.send(ANONYMOUS_EMAIL, ".").expect("250");
         startData(retry, "small");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAILURE_CODE_OVER_QUOTA,452 4.2.2,452 4.2.2", "FAILURE_CODE_LIMIT_EXCEEDED,452 4.5.3,552 5.3.4"})
+    void retryOfAPartlyRefusedEmailFinishesOnAnotherFrontend(FailureCode code, String deferral, String refusal)
+            throws Exception {
+        shards.intercept(DELIVER, "limited").completeExceptionally(new RefusedException(code, "limit"));
+        String content = "X: " + "x".repeat(600_000) + "\r\n" + EMAIL;
+        SmtpTestClient firstFrontend = openSession(SMTP);
+        startData(connect().send("EHLO a").expect("250"), "bob", "limited")
+                .send(content, ".")
+                .expectClose();
+
+        openSession(SMTP)
+                .send(MAIL, "RCPT TO:<bob@example.com>", "RCPT TO:<limited@example.com>", "DATA")
+                .expect("250", "250", deferral, "354")
+                .send(content, ".")
+                .expect("250");
+        startData(firstFrontend, "limited").send(content, ".").expect(refusal);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
@@ -32,6 +33,7 @@ final class FakeMailboxClient implements MailboxClient {
     private final List<MailboxRequest> requests = new CopyOnWriteArrayList<>();
     private final List<Interception> interceptions = new CopyOnWriteArrayList<>();
     private final Map<Long, SortedMap<Integer, ByteString>> uploads = new ConcurrentHashMap<>();
+    private final RecipientDeferrals deferrals = new RecipientDeferrals();
 
     volatile int shardCount = 1;
     volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
@@ -95,6 +97,11 @@ final class FakeMailboxClient implements MailboxClient {
         MailboxResponse.Builder response = MailboxResponse.newBuilder();
         switch (request.getOperationCase()) {
             case CHECK_RECIPIENT -> {
+                try {
+                    deferrals.applyCheck(request.getCheckRecipient());
+                } catch (RefusedException e) {
+                    return CompletableFuture.failedFuture(e);
+                }
                 String mailbox = request.getAddress().replace("sales@example.org", "bob@example.com");
                 if (!mailbox.matches("([^+]+|c\\+\\+)@example\\.com")) {
                     return CompletableFuture.failedFuture(

@@ -35,10 +35,8 @@ public final class SmtpFuzzTarget {
     }
 
     private static String runSession(SmtpDialect dialect, byte[] input, int segmentBytes) {
-        long reservedBytes = MemoryBudget.PROCESS.getReservedBytes();
         FakeMailboxClient shards = new FakeMailboxClient();
-        ServerContext server =
-                new ServerContext(dialect, shards, OPTIONS, new QuotaDeferrals(), new ReceivePacer(), METRICS);
+        ServerContext server = new ServerContext(dialect, shards, OPTIONS, new ReceivePacer(), METRICS);
         EmbeddedChannel channel = new EmbeddedChannel();
         Connection connection =
                 new Connection(channel, ListenerOptions.onLoopback("smtp", 0), InetAddress.getLoopbackAddress(), false);
@@ -62,7 +60,7 @@ public final class SmtpFuzzTarget {
         assertThat(replies.indexOf("Accepted as") >= 0)
                 .isEqualTo(!shards.listRequests(OperationCase.DELIVER).isEmpty());
         channel.finishAndReleaseAll();
-        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isLessThanOrEqualTo(reservedBytes);
+        assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
         return replies.toString();
     }
 }

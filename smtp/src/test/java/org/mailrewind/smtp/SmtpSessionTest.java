@@ -18,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.SpoolThreads;
+import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.CertificateAuthority;
 import org.mailrewind.security.Identity;
@@ -132,9 +134,19 @@ class SmtpSessionTest extends SmtpFixture {
     @Test
     void largeEmailPassesThroughTheSpoolFile() throws Exception {
         String content = EMAIL + "0123456789".repeat(300_000);
-        startData(openSession(SMTP, createOptions(content.length() + 2)), "a", "b", "c")
-                .send(content, ".")
-                .expect("250");
+        CompletableFuture<MailboxResponse> lastDelivery = shards.intercept(DELIVER, "c");
+        long initialReservedBytes = MemoryBudget.PROCESS.getReservedBytes();
+        SmtpTestClient client = startData(openSession(SMTP, createOptions(content.length() + 2)), "a", "b", "c")
+                .send(content, ".");
+
+        // The spool holds the whole email until lastDelivery completes.
+        shards.awaitRequestCount(DELIVER, 3);
+        assertThat(MemoryBudget.PROCESS.getReservedBytes() - initialReservedBytes)
+                .isLessThanOrEqualTo(200_000);
+        lastDelivery.complete(MailboxResponse.newBuilder()
+                .setDelivered(Delivered.newBuilder().setEmailId(1))
+                .build());
+        client.expect("250");
         assertThat(shards.listDeliveredEmails()).hasSize(3).allMatch(email -> email.endsWith(content + "\r\n"));
         assertThat(spoolDirectory).isEmptyDirectory();
     }
