@@ -29,3 +29,7 @@ majority. Two such replicas elect a leader by Raft's own rules, whose first entr
 **Tests.** `RecoveryFenceTest.uncommittedEntriesOfADamagedLogDoNotFenceAContinuousReplica` failed without the fix.
 `onlyContinuousReplicasMayIgnoreTheEntriesThatAPeerLost` checks the rule in the model. `damaged_log_with_uncommitted_entry_stops_shard.py --scenario same-boot`
 exited with 1, and exits with 0.
+
+With the fix, 12 minutes of this fault alone (33 faults, seed 11) had no violation. The original command had none of `SERVICE_RESUMES` in 33 faults, but
+failed with 15 of `AVAILABLE_DURING_UNDO`. The five that it printed are acknowledged deliveries that took 2.4 to 3.3 s during the commit of one undo without a
+fault. Other builds and clusters shared the machine. The cause was not established, and the run was not repeated.
