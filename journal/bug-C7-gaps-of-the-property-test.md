@@ -19,3 +19,4 @@ The spanned UIDs found a bug at once: a skipped message that a later undo had pu
 - The model accepts either `compensation` value for a repeated email, and one author wrote both the model and the product for this round's rules.
 - `CutoverChecks` treats a redirect from before level 3 as marked `\Deleted`, as the product does. That row does not say under which UID its message got the flag, so no server
   could do better without reading the history on the apply thread. `LossChecker` still requires that the message had `\Deleted`, and that the expunge named one of its UIDs.
+  This is no looser than in 0.2.0, whose test forwarded every expunge. The class's only other changed comparison requires more records for a restored mailbox.

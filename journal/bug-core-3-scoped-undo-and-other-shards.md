@@ -11,4 +11,5 @@
 - **Regression of this fix:** another independent tester (a model) found that a shard which had reclaimed a domain's only mailbox counted as out of
   scope. `--domain --cancel-operation` then reported the deletion as cancelled and restored nothing. Such a shard now refuses a domain's repair that
   cancels an operation or reverts an undo. `ScopedRetentionTest` failed without that check, and its domain case no longer reverts an undo.
-  `domain_undo_cancels_reclaimed_deletion.py` exits with 0.
+  `domain_undo_cancels_reclaimed_deletion.py` exits with 0. Once the budget kept a deletion for a day, that script passed without a reclaimed
+  mailbox. It now holds the other shard's horizon with an undo, checks both horizons, and gets the refusal.

@@ -23,11 +23,14 @@ one that ran without protection. Archive, Sent, Drafts and purges, the remainder
 folder of an email that a version 3 repair affects. A follow-up notice omits reclaimed emails.
 
 **Rejected.** Ignoring the `Cutover` of a reverted undo fixes trash-2 as reported, but not a reverted revert, or a removal before a client is cancelled.
+It was [needed as well](bug-replay-2-to-7-pending-returns.md).
 
 **Cost.** In a mailbox that has had an undo, a verb reads one more row per message; that was not timed. Unopened misfiled mail that is expunged in Archive returns once.
 
-**Tests.** `ReturnFoldersTest`, the scripts above, and `UndoPropertyTest`, whose model keeps pending returns per timeline. Its model-free loss check does not know them.
+**Tests.** `ReturnFoldersTest`, `RetentionTest.followUpOmitsReclaimedEmails`, the scripts above and the two of L1, which exit with 0, and `UndoPropertyTest`, whose model keeps pending returns per timeline. Its model-free loss check does not know them.
 
-**The fault checker became looser with the fix of L1,** by the same tester's reading, and has not been tightened. It allows the
-return but never requires it, allows it after a revert, leaves follow-up notices out of its count, content and identity checks,
-and relaxes its rule for version 1 undos after any version 3 commit. `check_history.py` does not know the return.
+**The fault checker became looser with the fix of L1,** by the same tester's reading. It allowed the
+return but never required it, allowed it after a revert, left follow-up notices out of its count, content and identity checks,
+and relaxed its rule for version 1 undos after any version 3 commit. `ProtectedDeletion` now requires the return, and `FollowUpChecker` checks
+those notices. A model that wrote neither change compared the checker with that of 0.2.0: each state that it newly accepts follows from a version 3 rule.
+Two runs of `suite` had 52 and 36 returns, and no violation. `check_history.py` requires the return too.

@@ -41,11 +41,6 @@ public final class InteractionFlags {
         return hasAny(message, lastUndo, COPIED);
     }
 
-    /** Returns whether the message lacks \Seen, or has gained it while displaced and unopened since that cutover. */
-    public static boolean isUnread(Message message, long lastUndo) {
-        return !Flags.hasAny(message.flags(), Flags.SEEN) || hasAny(message, lastUndo, GAINED_SEEN);
-    }
-
     static boolean hasAny(Message message, long lastUndo, long flags) {
         return (getUnexpired(message.interactionFlags(), lastUndo) & flags) != 0;
     }

@@ -59,7 +59,7 @@ public final class PendingReturns {
 
     /** Applies the verb at {@code position}. {@code findMessage} reads the mailbox before that verb. */
     public void applyVerb(long position, Verb verb, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
-        loadRecordedEntries(position, verb);
+        loadRecordedEntries(verb);
         for (int index = 0; index < verb.getMessagesCount() && !entries.isEmpty(); index++) {
             NamedMessage named = verb.getMessages(index);
             MessageId id = new MessageId(named.getMessageId());
@@ -79,18 +79,26 @@ public final class PendingReturns {
         }
     }
 
-    /** Adds the entries that {@code verb} records, unless this timeline has its own. A cancelled verb needs only this. */
-    void loadRecordedEntries(long position, Verb verb) {
-        for (int index = 0; index < verb.getMessagesCount(); index++) {
-            NamedMessage named = verb.getMessages(index);
+    /** Notes a cancelled verb. Its copies inherit their sources' entries, because rule 2 can reinstate them. */
+    void skipVerb(long position, Verb verb) {
+        loadRecordedEntries(verb);
+        for (int index = 0; index < verb.getMessagesCount() && (verb.hasCopy() || verb.hasAppend()); index++) {
+            PendingReturn source =
+                    entries.get(new MessageId(verb.getMessages(index).getMessageId()));
+            if (source != null) {
+                putCopy(position, index, verb, source);
+            }
+        }
+    }
+
+    /** Adds the entries that {@code verb} records, unless this timeline has its own. */
+    private void loadRecordedEntries(Verb verb) {
+        for (NamedMessage named : verb.getMessagesList()) {
             if (named.hasPendingReturn()) {
                 PendingReturn recorded = named.getPendingReturn();
                 entries.putIfAbsent(
                         new MessageId(named.getMessageId()),
                         isRecomputed(recorded) ? withFolder(recorded, "") : recorded);
-                if (verb.hasCopy() || verb.hasAppend()) {
-                    putCopy(position, index, verb, withFolder(recorded, ""));
-                }
             }
         }
     }
@@ -147,7 +155,7 @@ public final class PendingReturns {
         }
         if (named.getForwarded() && !isDeletion && getEntry(id).getFolder().isEmpty()) {
             Message message = findMessage.apply(id);
-            if (message != null && isMisfiledAndUnread(message, named, lastUndo)) {
+            if (message != null && isMisfiledAndUnopened(message, named, lastUndo)) {
                 entries.put(
                         id,
                         getEntry(id).toBuilder()
@@ -170,11 +178,11 @@ public final class PendingReturns {
                 verb.hasAppend() ? source.toBuilder().setEmailId(position).build() : source);
     }
 
-    private static boolean isMisfiledAndUnread(Message message, NamedMessage named, long lastUndo) {
+    private static boolean isMisfiledAndUnopened(Message message, NamedMessage named, long lastUndo) {
         return UndoRules.isOutsideObservedFolder(message, named)
                 && !named.getObservedFolder().equals(FolderNames.INBOX)
                 && !FolderNames.isJunkOrTrash(message.folder())
-                && InteractionFlags.isUnread(message, lastUndo);
+                && !InteractionFlags.hasAny(message, lastUndo, InteractionFlags.OPENED);
     }
 
     private static boolean isOpening(SetFlags setFlags) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecordOrBuilder;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
@@ -42,6 +44,7 @@ public final class VerbApplier {
     private final UndoRules rules;
     private final MailboxState state;
     private final RuleListener listener;
+    private final LongPredicate isReverted;
     private final ReplayMarks marks = new ReplayMarks();
     private final Protection protection;
 
@@ -60,6 +63,12 @@ public final class VerbApplier {
     private RulesVersion version = RulesVersion.LATEST;
 
     public VerbApplier(UndoRules rules, MailboxState state, RuleListener listener) {
+        this(rules, state, listener, _ -> false);
+    }
+
+    /** @param isReverted whether a repair in force reverts the undo with a given number */
+    public VerbApplier(UndoRules rules, MailboxState state, RuleListener listener, LongPredicate isReverted) {
+        this.isReverted = isReverted;
         this.rules = rules;
         this.state = state;
         this.listener = listener;
@@ -123,7 +132,7 @@ public final class VerbApplier {
     /** Rule 2: notes a verb that a repair cancels. Whoever deletes the source of a cancelled copy may rely on that copy. */
     public void skipCancelled(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
         Verb verb = record.getVerb();
-        marks.pendingReturns.loadRecordedEntries(record.getPosition(), verb);
+        marks.pendingReturns.skipVerb(record.getPosition(), verb);
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
             if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
@@ -341,8 +350,14 @@ public final class VerbApplier {
         return keepFromDeletion(protection.replaceFlags(message, named, keptFlags));
     }
 
-    /** Rule 6. A copy need not return while its source remains, which then needs protection again. */
+    /** Rule 6. */
     private boolean skipsDeletion(Message message, NamedMessage named) {
+        transferReturnFolderToSource(message);
+        return protection.skipsDeletion(message, named);
+    }
+
+    /** A deleted copy need not return while its source remains, which then needs protection again. */
+    private void transferReturnFolderToSource(Message message) {
         String returnFolder = marks.returnFolders.get(message.id());
         if (returnFolder != null) {
             marks.streamSourceIds(message.id())
@@ -354,7 +369,6 @@ public final class VerbApplier {
                         state.putMessage(protection.takeOverFromCopy(source, returnFolder));
                     });
         }
-        return protection.skipsDeletion(message, named);
     }
 
     void copy(Verb verb) {
@@ -414,7 +428,10 @@ public final class VerbApplier {
     }
 
     void purge(Verb verb) {
-        removeMessages(verb, (message, named) -> rules.isPurged(protection.isDisplaced(message, named)));
+        removeMessages(verb, (message, named) -> {
+            transferReturnFolderToSource(message);
+            return rules.isPurged(protection.isDisplaced(message, named));
+        });
     }
 
     void createFolder(Verb verb) {
@@ -463,6 +480,9 @@ public final class VerbApplier {
                         .toList();
         boolean hasPendingReturns = cutoverVersion.isAtLeast(RulesVersion.V3);
         if (hasPendingReturns) {
+            if (isReverted.test(cutover.getUndo())) {
+                listedIds = List.of();
+            }
             marks.pendingReturns.recordCutover(cutover.getUndo());
             listedIds.forEach(id -> marks.addPendingReturn(marks.pendingReturns, id, state));
         }
@@ -502,8 +522,7 @@ public final class VerbApplier {
             }
             message = protection.decideOpening(message, named);
             if (isRemoved.test(message, named)) {
-                if (!named.getLastInGroup()
-                        || !PendingReturns.overridesRemoval(marks.pendingReturns.getEntry(id), message.folder())) {
+                if (!hasOverridingPendingReturn(message, named)) {
                     removeMessage(id);
                     recordDeletion(message);
                     continue;
@@ -513,6 +532,15 @@ public final class VerbApplier {
             state.putMessage(keepFromDeletion(Verbs.isClientVerb(verb) ? message.withClientObserved() : message));
             listener.onRemovalRefused(id);
         }
+    }
+
+    private boolean hasOverridingPendingReturn(Message message, NamedMessage named) {
+        PendingReturn entry = marks.pendingReturns.getEntry(message.id());
+        return named.getLastInGroup()
+                && PendingReturns.overridesRemoval(entry, message.folder())
+                && named.getDeletedGroupMessageIdsList().stream()
+                        .map(id -> state.getMessage(new MessageId(id)))
+                        .allMatch(other -> other == null || PendingReturns.isBeingDeleted(other, entry.getFolder()));
     }
 
     /** Does what the shard would have logged instead of the removal, had this timeline been live. */

@@ -67,7 +67,7 @@ public final class MailboxReplay {
         this.filter = filter;
         this.layout = new Layout(live, layoutIndex);
         this.divergence = new Divergence(layout);
-        this.applier = new VerbApplier(plan.getRules(), divergence, divergence);
+        this.applier = new VerbApplier(plan.getRules(), divergence, divergence, repairs::isReverted);
         this.diffBuilder = new DiffBuilder(divergence, plan, applier.getMarks());
         this.fastPath = new FastPath(divergence, applier.getMarks());
         this.tracksChangedVerdicts = plan.getRulesVersion() != RulesVersion.V1;

@@ -53,7 +53,11 @@ final class FullReplay implements RuleListener {
         Map<Repair, Long> repairEnds = findRepairEnds(mailbox, open.undo());
         Map<Repair, Long> earlierRepairEnds = findRepairEnds(mailbox, lastOldUndo);
         long revertedStart = findRevertedStart(mailbox, open);
-        VerbApplier applier = new VerbApplier(new UndoRules(), observeState(), this);
+        VerbApplier applier = new VerbApplier(
+                new UndoRules(),
+                observeState(),
+                this,
+                undo -> repairEnds.keySet().stream().noneMatch(repair -> repair.undo() == undo));
         Map<Long, String> liveFolders = new HashMap<>();
         for (HistoryRecord record : mailbox.history) {
             long position = record.getPosition();

@@ -80,7 +80,8 @@ final class EmailModel {
         Map<String, Set<String>> copies =
                 new HashMap<>(predictor.apply(deletion.writes().size()));
         Set<String> flags = Objects.requireNonNull(copies.remove(deletion.getFolder()));
-        if (isRemoval && (faulty ? deletion.mayReturnLive(last.getApplyInterval()) : deletion.mayHavePendingReturn())) {
+        boolean mayReturnInReplay = !faulty && deletion.mayTakeEffect() && deletion.mayHavePendingReturn();
+        if (isRemoval && (mayReturnInReplay || deletion.mayReturnLive(last.getApplyInterval()))) {
             Set<String> unreadFlags = new HashSet<>(flags);
             unreadFlags.remove("\\Seen");
             states.add(addMessage(copies, "INBOX", unreadFlags));

@@ -91,13 +91,10 @@ record ProtectedDeletion(
 
     /** Returns whether the removal may find a pending return on a timeline that files the email into INBOX. */
     boolean mayHavePendingReturn() {
-        Write gain = findGainOfSeen(moveIndex);
-        boolean mayBeUnread = gain == null
-                || (findJunkListing(gain) != null && !mustHaveCutover(gain.interval(), getMove(), _ -> true));
         boolean mayBeListed = !mustBeForwarded()
                 && !mustBeClearedByEarlierVersion()
                 && mayHaveCutover(getMove(), deletion, undo -> usesVersion3(undo) && mayRepair(undo));
-        return !isHandledByCopy() && (mayBeListed || (mayBeForwarded() && mayBeUnread && mayMoveUnderVersion3()));
+        return !isHandledByCopy() && (mayBeListed || (mayBeForwarded() && mayMoveUnderVersion3()));
     }
 
     /** Returns whether a return folder or a pending return keeps the message on a timeline that files it into INBOX. */
@@ -105,9 +102,8 @@ record ProtectedDeletion(
         if (!mayTakeEffect()) {
             return true;
         }
-        boolean mayBeForwardedWithoutReturn = mayBeForwarded()
-                && (findGainOfSeen(moveIndex) != null
-                        || mayHaveCutover(junkListing, getMove(), undo -> !usesVersion3(undo)));
+        boolean mayBeForwardedWithoutReturn =
+                mayBeForwarded() && mayHaveCutover(junkListing, getMove(), undo -> !usesVersion3(undo));
         return !mayBeForwardedWithoutReturn
                 && !mayBeClearedByEarlierVersion()
                 && writes.stream().noneMatch(write -> write.verb() == Write.Verb.COPY)
@@ -120,7 +116,7 @@ record ProtectedDeletion(
     }
 
     boolean mustReturnLive(Interval removal) {
-        return mustLoseReturnFolder()
+        return mustLoseReturnFolder(removal)
                 && mustSurviveRemoval()
                 && streamLiveFilters(removal).noneMatch(EmailModel::isFaulty);
     }
@@ -161,7 +157,7 @@ record ProtectedDeletion(
     }
 
     private boolean mayReturn() {
-        return !mustLoseReturnFolder() && !isHandledByCopy();
+        return !mustLoseReturnFolder(Repair.NEVER) && !isHandledByCopy();
     }
 
     private boolean isHandledByCopy() {
@@ -174,13 +170,28 @@ record ProtectedDeletion(
     private boolean mayLoseReturnFolder() {
         return mayBeForwarded()
                 || mayBeClearedByEarlierVersion()
-                || mayHaveCutover(junkListing, deletion, undo -> usesVersion3(undo) && mayRepair(undo));
+                || mayHaveCutover(
+                        junkListing,
+                        deletion,
+                        undo -> usesVersion3(undo) && mayRepair(undo) && !mayBeRevertedBefore(undo, Repair.NEVER));
     }
 
-    private boolean mustLoseReturnFolder() {
+    /** @param end a revert after this interval does not count */
+    private boolean mustLoseReturnFolder(Interval end) {
         return mustBeForwarded()
                 || mustBeClearedByEarlierVersion()
-                || mustHaveCutover(junkListing, deletion, undo -> usesVersion3(undo) && mustRepair(undo));
+                || mustHaveCutover(
+                        junkListing,
+                        deletion,
+                        undo -> usesVersion3(undo) && mustRepair(undo) && !mayBeRevertedBefore(undo, end));
+    }
+
+    /** Rule 4: the cutover of a reverted undo leaves the return folder as it is. */
+    private boolean mayBeRevertedBefore(UndoHistory undo, Interval end) {
+        return hasCommit(
+                commit -> !end.precedes(commit),
+                later -> later.repair().kind() == Repair.Kind.REVERT
+                        && timelines.getPreviousGeneration(later.generation()) == undo.generation());
     }
 
     private boolean mayBeForwarded() {
@@ -248,19 +259,13 @@ record ProtectedDeletion(
 
     /** Returns the write that gave the message its present {@code \Seen}, if it found the message displaced. */
     private @Nullable Write findDisplacedGainOfSeen() {
-        Write gain = findGainOfSeen(writes.size());
-        return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
-    }
-
-    /** Returns the write that added the {@code \Seen} which the message has after {@code writeCount} writes, if any. */
-    private @Nullable Write findGainOfSeen(int writeCount) {
         Write gain = null;
-        for (Write write : writes.subList(0, writeCount)) {
+        for (Write write : writes) {
             if (write.argument().equals(SEEN) && (gain == null || write.verb() == Write.Verb.REMOVE_FLAG)) {
                 gain = write.verb() == Write.Verb.ADD_FLAG ? write : null;
             }
         }
-        return gain;
+        return gain != null && streamDisplacedWrites().anyMatch(gain::equals) ? gain : null;
     }
 
     /** Returns whether {@code write} may open the message, as rule 6 defines it. */

@@ -157,9 +157,10 @@ class CheckerTest {
         addDeletion(80);
         assertReturn(false, 90, "gen3");
         addUndo(100, new Repair(Repair.Kind.FULL), 3);
-        assertReturn(true, 120, "gen6");
+        assertThat(isStateAccepted("INBOX", 120)).isFalse();
+        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6"))).isFalse();
         assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
-                .isFalse();
+                .isTrue();
         assertThat(checkFollowUps("INBOX", 120, toFollowUp(4, "u2"))).containsExactly(Promise.ONE_NOTICE_PER_UNDO);
     }
 
@@ -175,14 +176,14 @@ class CheckerTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forwardedMoveMustProtectExactlyUnreadMail(boolean isUnread) {
+    void forwardedMoveMustProtectUnopenedMail(boolean isUnread) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addWrite(isUnread ? Write.Verb.REMOVE_FLAG : Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
         addUndo(10, new Repair(Repair.Kind.FULL), 3);
         addUndo(30, new Repair(Repair.Kind.FULL), 3);
         addMoveFromJunk(50);
         addDeletion(60);
-        assertReturn(isUnread, 90, "gen4");
+        assertReturn(true, 90, "gen4");
     }
 
     @Test

@@ -269,7 +269,7 @@ final class MessageCommands {
         if (!page.messages().isEmpty()) {
             log.apply(
                     Verb.newBuilder().setMove(Move.newBuilder().setDestination(destination.getName())),
-                    page.messages());
+                    new ReturnFolders(log).guardMove(page.messages(), destination.getName()));
         }
         for (Selected selected : page.messages()) {
             StoredMessage moved = findAfterVerb(selected);

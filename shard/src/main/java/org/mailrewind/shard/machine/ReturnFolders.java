@@ -2,16 +2,20 @@ package org.mailrewind.shard.machine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.mailrewind.model.DisposalFolders;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.InteractionFlags;
+import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.PendingReturns;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.Move;
 import org.mailrewind.model.proto.PendingReturn;
@@ -27,6 +31,9 @@ import org.mailrewind.store.ReturnFolderTable;
 final class ReturnFolders {
     /** A selected message that has a row. */
     private record Candidate(MessageId id, PendingReturn row, boolean mayReturn) {}
+
+    /** Bounds the size of a removal's record. */
+    private static final int MAX_RECORDED_GROUP_MESSAGE_COUNT = 32;
 
     private final VerbLog log;
     private final MailboxWriter mailbox;
@@ -44,11 +51,13 @@ final class ReturnFolders {
      */
     int applyRemoval(Verb.Builder removal, List<Selected> selection) {
         Map<MessageId, PendingReturn> returning = new TreeMap<>();
-        Set<MessageId> lastIds = new HashSet<>();
-        for (Candidate last : listLastInGroups(selection)) {
-            lastIds.add(last.id());
+        Map<MessageId, List<Long>> deletedIdsByLastId = new HashMap<>();
+        Set<MessageId> selectedIds = collectIds(selection);
+        for (Candidate last : listLastInGroups(selection, selectedIds)) {
             if (last.mayReturn()) {
                 returning.put(last.id(), last.row());
+            } else {
+                deletedIdsByLastId.put(last.id(), listDeletedCopyIds(last.row(), selectedIds));
             }
         }
         if (!returning.isEmpty()) {
@@ -58,14 +67,39 @@ final class ReturnFolders {
                 .filter(selected -> !returning.containsKey(selected.message().id()))
                 .toList();
         if (!removed.isEmpty() || removal.hasDeleteFolder()) {
-            log.apply(removal, removed, lastIds);
+            log.apply(removal, removed, deletedIdsByLastId);
         }
         FollowUps.reportReturned(log.shard(), mailbox, removal.build(), returning);
         return removed.size();
     }
 
+    /** Makes a forwarded move to a disposal folder skip each unopened source whose forwarded copies are all deleted. */
+    List<Selected> guardMove(List<Selected> selection, String destination) {
+        if (!DisposalFolders.contains(destination, RulesVersion.V3)) {
+            return selection;
+        }
+        Set<MessageId> selectedIds = collectIds(selection);
+        return selection.stream()
+                .map(selected -> isSourceWithoutCopy(selected, selectedIds) ? selected.withSkippedDeletion() : selected)
+                .toList();
+    }
+
+    private boolean isSourceWithoutCopy(Selected selected, Set<MessageId> selectedIds) {
+        PendingReturn row = selected.redirect() == null
+                ? null
+                : log.findPendingReturn(selected.message().id());
+        return row != null
+                && !row.getFolder().isEmpty()
+                && InteractionFlags.isCopied(mailbox.toMessage(selected.message()), mailbox.getLastUndo())
+                && !hasRemainingCopy(row, selectedIds);
+    }
+
+    private static Set<MessageId> collectIds(List<Selected> selection) {
+        return selection.stream().map(selected -> selected.message().id()).collect(Collectors.toSet());
+    }
+
     /** Returns one message of each group that has none left without {@code selection}, other than those being deleted. */
-    private List<Candidate> listLastInGroups(List<Selected> selection) {
+    private List<Candidate> listLastInGroups(List<Selected> selection, Set<MessageId> selectedIds) {
         Map<Long, Candidate> candidatesByGroup = new HashMap<>();
         for (Selected selected : selection) {
             PendingReturn row = log.findPendingReturn(selected.message().id());
@@ -77,11 +111,6 @@ final class ReturnFolders {
                         (earlier, later) -> earlier.mayReturn() && !later.mayReturn() ? earlier : later);
             }
         }
-        if (candidatesByGroup.isEmpty()) {
-            return List.of();
-        }
-        Set<MessageId> selectedIds =
-                selection.stream().map(selected -> selected.message().id()).collect(Collectors.toSet());
         return candidatesByGroup.values().stream()
                 .filter(candidate -> !hasRemainingCopy(candidate.row(), selectedIds))
                 .toList();
@@ -93,6 +122,23 @@ final class ReturnFolders {
                         .filter(id -> !removedIds.contains(id))
                         .map(mailbox::getMessage)
                         .anyMatch(copy -> copy != null && !PendingReturns.isBeingDeleted(copy, row.getFolder()));
+    }
+
+    /** Replay tracks each of these messages if it remains on its timeline, since it then differs from the live one. */
+    private List<Long> listDeletedCopyIds(PendingReturn row, Set<MessageId> removedIds) {
+        return new ReturnFolderTable(mailbox)
+                .listGroup(row.getGroupId()).stream()
+                        .filter(id -> !removedIds.contains(id) && isDeleted(id))
+                        .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT)
+                        .map(MessageId::value)
+                        .toList();
+    }
+
+    private boolean isDeleted(MessageId id) {
+        Message message = mailbox.getMessage(id);
+        return message == null
+                || Flags.hasAny(message.flags(), Flags.DELETED)
+                || FolderNames.isJunkOrTrash(message.folder());
     }
 
     private void returnMessages(Map<MessageId, PendingReturn> returning) {

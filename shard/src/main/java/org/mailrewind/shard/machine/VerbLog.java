@@ -3,6 +3,7 @@ package org.mailrewind.shard.machine;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,11 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
 
     /** Applies a verb to selected messages, and tells the user of the forwarded ones that rule 6 skipped. */
     HistoryRecord apply(Verb.Builder verb, List<Selected> selection) {
-        return apply(verb, selection, Set.of());
+        return apply(verb, selection, Map.of());
     }
 
-    /** @param lastInGroupIds the messages for which a removal records {@code last_in_group} */
-    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Set<MessageId> lastInGroupIds) {
+    /** @param deletedIdsByLastId the {@code deleted_group_message_ids} of each message that is {@code last_in_group} */
+    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Map<MessageId, List<Long>> deletedIdsByLastId) {
         boolean hasPendingReturns = false;
         Set<MessageId> forwardedIds = new HashSet<>();
         for (Selected selected : selection) {
@@ -64,8 +65,10 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 hasPendingReturns = true;
                 named = named.toBuilder()
                         .setPendingReturn(entry)
-                        .setLastInGroup(
-                                lastInGroupIds.contains(selected.message().id()))
+                        .setLastInGroup(deletedIdsByLastId.containsKey(
+                                selected.message().id()))
+                        .addAllDeletedGroupMessageIds(deletedIdsByLastId.getOrDefault(
+                                selected.message().id(), List.of()))
                         .build();
             }
             verb.addMessages(named);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
@@ -68,7 +69,7 @@ class ReturnFoldersTest extends UndoFixture {
     @Test
     void forwardedMoveKeepsTheReturnFolder() {
         runUndo(createFilterRepair("keep;"));
-        call(Requests.move(Requests.select(getFolderId("Junk"), UidSet.of(1)), TRASH));
+        call(Requests.move(selectRetiredUid(), TRASH));
 
         emptyFolder(TRASH);
 
@@ -170,7 +171,7 @@ class ReturnFoldersTest extends UndoFixture {
     @Test
     void revertEndsTheReturnFolderOfAForwardedMove() {
         runUndo(createFilterRepair("keep;"));
-        call(Requests.move(Requests.select(getFolderId("Junk"), UidSet.of(1)), TRASH));
+        call(Requests.move(selectRetiredUid(), TRASH));
         runUndo(Repair.newBuilder().addRevertedUndos(1));
 
         emptyFolder(TRASH);
@@ -183,12 +184,8 @@ class ReturnFoldersTest extends UndoFixture {
         call(Requests.move(selectAll("Junk"), TRASH));
         runUndo(createFilterRepair("keep;"));
         directive.setRewindPoint(createSnapshot());
-        ControlRequest.Builder purge = ControlRequest.newBuilder();
-        purge.getPurgeBuilder().setOperationId(1).setFolder(TRASH).setReceivedBeforeMs(Long.MAX_VALUE);
 
-        do {
-            purge.setPage(call(purge).getNextPage());
-        } while (!purge.getPage().isEmpty());
+        purgeFolder(TRASH);
         assertThat(listMessages()).containsExactly("INBOX: invoice");
 
         runUndo(Repair.newBuilder().addCancelledOperations(1));
@@ -196,6 +193,103 @@ class ReturnFoldersTest extends UndoFixture {
 
         emptyFolder(TRASH);
         assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void redoRestoresMailMovedToTrashAfterTheRevert() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        call(Requests.move(selectAll(TRASH), "Trash"));
+        emptyFolder("Trash");
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void redoRestoresNoCopyBesideItsSource(boolean revertsRevert, boolean emptiesJunk) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        if (emptiesJunk) {
+            emptyFolder("Junk");
+        }
+        emptyFolder(TRASH);
+
+        runUndo(revertsRevert ? Repair.newBuilder().addRevertedUndos(2) : createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void reinstatedMessageOfACancelledCopyInheritsThePendingReturn() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        directive.setRewindPoint(createSnapshot());
+        call(Requests.copy(selectAll(TRASH), "Archive").setClientAddress(OTHER_CLIENT));
+        emptyFolder(TRASH);
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+
+        emptyFolder("Archive");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void forwardedMoveGivesAPendingReturnToMailMarkedReadBeforeTheCutover() {
+        call(Requests.addFlags(selectAll("Junk"), "\\Seen"));
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(selectRetiredUid(), TRASH));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardedMoveToTrashTakesEffectOnlyWhileTheCopyRemains(boolean removesCopy) {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.copy(selectRetiredUid(), TRASH));
+        if (removesCopy) {
+            emptyFolder(TRASH);
+        }
+
+        call(Requests.move(selectRetiredUid(), "Trash"));
+        emptyFolder("Trash");
+
+        assertThat(listMessages()).containsExactly((removesCopy ? "INBOX" : TRASH) + ": invoice");
+        assertThat(listFollowUpRecords()).hasSize(removesCopy ? 1 : 0);
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgedCopyStaysRemovedWhileItsSourceRemains(boolean emptiesJunk) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        purgeFolder(TRASH);
+        if (emptiesJunk) {
+            emptyFolder("Junk");
+        }
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    private void purgeFolder(String name) {
+        ControlRequest.Builder purge = ControlRequest.newBuilder();
+        purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);
+        do {
+            purge.setPage(call(purge).getNextPage());
+        } while (!purge.getPage().isEmpty());
+    }
+
+    private Selection.Builder selectRetiredUid() {
+        return Requests.select(getFolderId("Junk"), UidSet.of(1));
     }
 
     private MailboxRequest.Builder createOpening() {

@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests.reference;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param client the IP address, for a client verb only
  * @param operationId nonzero for an operator's verb
  * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
- * @param lastInGroups for a removal, the messages that were the last of their groups live
+ * @param lastInGroups for a removal, the messages that were the last of their groups live, each with its group's deleted ones
  */
 public record Entry(
         long position,
@@ -20,7 +21,7 @@ public record Entry(
         Verb verb,
         List<Named> messages,
         Set<MessageKey> skipped,
-        Set<MessageKey> lastInGroups) {
+        Map<MessageKey, List<MessageKey>> lastInGroups) {
 
     /**
      * A verb's reference to a message.

@@ -67,22 +67,59 @@ public final class PendingReturns {
         Map<Long, MessageKey> lastByGroup = new HashMap<>();
         removed.stream().filter(groupIds::containsKey).forEach(key -> lastByGroup.put(groupIds.get(key), key));
         removed.stream().filter(this::mayReturn).forEach(key -> lastByGroup.put(groupIds.get(key), key));
-        timeline.messages.forEach((key, other) -> {
-            Return pending = returns.get(lastByGroup.get(groupIds.get(key)));
-            if (!removed.contains(key)
-                    && !other.flags().contains(Placement.DELETED)
-                    && (!DISPOSAL_FOLDERS.contains(other.folder())
-                            || (pending != null && pending.folder().equals(other.folder())))) {
-                lastByGroup.remove(groupIds.get(key));
-            }
-        });
+        lastByGroup.values().removeIf(key -> hasRemainingMessage(listOthersInGroup(key, removed), key));
         return new TreeSet<>(lastByGroup.values());
+    }
+
+    /** Returns whether one of {@code others} stands in for {@code key}. */
+    boolean hasRemainingMessage(List<MessageKey> others, MessageKey key) {
+        Return pending = returns.get(key);
+        return others.stream()
+                .map(timeline.messages::get)
+                .anyMatch(other -> other != null
+                        && !other.flags().contains(Placement.DELETED)
+                        && (!DISPOSAL_FOLDERS.contains(other.folder())
+                                || (pending != null && pending.folder().equals(other.folder()))));
+    }
+
+    /** Returns the group's messages that are missing, have \Deleted, or are in Junk or Trash, except {@code removed}. */
+    List<MessageKey> listDeletedInGroup(MessageKey key, List<MessageKey> removed) {
+        return listOthersInGroup(key, removed).stream()
+                .filter(otherKey -> {
+                    Placement other = timeline.messages.get(otherKey);
+                    return other == null
+                            || other.flags().contains(Placement.DELETED)
+                            || List.of("Junk", "Trash").contains(other.folder());
+                })
+                .toList();
+    }
+
+    /** Returns the sources of forwarded copies that a live move of {@code messages} skips, because no copy remains. */
+    List<MessageKey> listSkippedSources(List<Named> messages, String destination) {
+        List<MessageKey> moved = messages.stream().map(Named::key).toList();
+        return messages.stream()
+                .filter(message -> message.forwardingVersion() >= 3 && DISPOSAL_FOLDERS.contains(destination))
+                .map(Named::key)
+                .filter(key -> returns.containsKey(key)
+                        && timeline.isCopiedWhileDisplaced(key)
+                        && !hasRemainingMessage(listOthersInGroup(key, moved), key))
+                .toList();
+    }
+
+    void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
+        groupIds.compute(copyKey, (_, _) -> groupIds.get(sourceKey));
+        returns.compute(copyKey, (_, _) -> returns.get(sourceKey));
+    }
+
+    private List<MessageKey> listOthersInGroup(MessageKey key, List<MessageKey> excluded) {
+        return groupIds.keySet().stream()
+                .filter(other -> groupIds.get(other).equals(groupIds.get(key)) && !excluded.contains(other))
+                .toList();
     }
 
     private void applyCopy(Named source, String destination, MessageKey copyKey) {
         applyTransfer(source, destination);
-        groupIds.compute(copyKey, (_, _) -> groupIds.get(source.key()));
-        returns.compute(copyKey, (_, _) -> returns.get(source.key()));
+        inheritReturn(source.key(), copyKey);
     }
 
     private void applyTransfer(Named message, String destination) {
@@ -94,7 +131,7 @@ public final class PendingReturns {
                     && !DISPOSAL_FOLDERS.contains(destination)
                     && !message.observedFolder().equals("INBOX")
                     && !List.of(message.observedFolder(), "Junk", "Trash").contains(placement.folder())
-                    && timeline.isUnread(key)) {
+                    && !timeline.isOpenedWhileDisplaced(key)) {
                 returns.putIfAbsent(key, new Return(timeline.lastUndo, placement.folder()));
             }
         } else if (DISPOSAL_FOLDERS.contains(destination)) {

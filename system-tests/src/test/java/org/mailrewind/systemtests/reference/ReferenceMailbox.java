@@ -189,6 +189,9 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
+        if (verb instanceof Verb.Move(String destination)) {
+            entry.skipped().addAll(live.pendingReturns.listSkippedSources(messages, destination));
+        }
         return applyLive(entry);
     }
 
@@ -199,8 +202,8 @@ public final class ReferenceMailbox {
     public Map<MessageKey, PendingReturns.Return> logRemoval(
             @Nullable String client, long operationId, Verb verb, List<Named> messages) {
         PendingReturns pendingReturns = live.pendingReturns;
-        Set<MessageKey> lastInGroups = pendingReturns.findLastInGroups(
-                messages.stream().map(Named::key).toList());
+        List<MessageKey> keys = messages.stream().map(Named::key).toList();
+        Set<MessageKey> lastInGroups = pendingReturns.findLastInGroups(keys);
         Map<MessageKey, PendingReturns.Return> returning = new TreeMap<>();
         lastInGroups.stream()
                 .filter(pendingReturns::mayReturn)
@@ -223,7 +226,7 @@ public final class ReferenceMailbox {
                 .toList();
         if (!removed.isEmpty() || verb instanceof Verb.DeleteFolder) {
             Entry entry = addEntry(client, operationId, verb, removed);
-            entry.lastInGroups().addAll(lastInGroups);
+            lastInGroups.forEach(key -> entry.lastInGroups().put(key, pendingReturns.listDeletedInGroup(key, keys)));
             applyLive(entry);
         }
         return returning;
@@ -326,7 +329,7 @@ public final class ReferenceMailbox {
                 verb,
                 messages,
                 new TreeSet<>(),
-                new TreeSet<>()));
+                new TreeMap<>()));
         return history.getLast();
     }
 
@@ -360,6 +363,9 @@ public final class ReferenceMailbox {
         List<AppliedRepair> repairs = listRepairsInForce(candidates);
         boolean enforcesQuota = overQuota && disabledRules.contains(Rule.RULE_11_LIMITS);
         Timeline timeline = new Timeline(disabledRules, startsSubscribed);
+        candidates.stream()
+                .filter(applied -> !repairs.contains(applied))
+                .forEach(applied -> timeline.revertedUndos.add(applied.repair().undo()));
         List<AppliedRepair> oldRepairs = listOldRepairs(repairs);
         List<AppliedRepair> formerRepairs = listRepairsInForce(listOldRepairs(candidates));
         List<AppliedRepair> toggledRepairs = candidates.stream()

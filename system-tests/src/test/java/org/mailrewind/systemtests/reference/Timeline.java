@@ -62,6 +62,8 @@ final class Timeline {
     /** Rule 12: the emails that a repair of version 3 has affected. */
     final Set<Long> upgradedEmails = new HashSet<>();
 
+    final Set<Long> revertedUndos = new HashSet<>();
+
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<MessageKey> copiedWhileDisplaced = new HashSet<>();
     private final Set<MessageKey> openedWhileDisplaced = new HashSet<>();
@@ -231,6 +233,7 @@ final class Timeline {
             case Verb.Purge() -> {
                 for (Named message : listExisting(entry)) {
                     decideOpening(entry, message);
+                    passProtectionToSource(message.key());
                     removeOrKeep(entry, message, !isDisplaced(message) || !isEnabled(Rule.RULE_10_PURGING));
                 }
             }
@@ -263,11 +266,11 @@ final class Timeline {
 
     private void cutOver(long position, Verb.Cutover cutover) {
         lastUndo = cutover.undo();
+        Set<MessageKey> listed = cutover.rulesVersion() >= 3 && revertedUndos.contains(lastUndo)
+                ? Set.of()
+                : cutover.returningMessages();
         if (cutover.rulesVersion() >= 3 && isEnabled(Rule.RETURN_AFTER_CUTOVER)) {
-            cutover.returningMessages().stream()
-                    .sorted()
-                    .filter(returnFolders::containsKey)
-                    .forEach(this::addPendingReturn);
+            listed.stream().sorted().filter(returnFolders::containsKey).forEach(this::addPendingReturn);
         }
         if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
             listExpiringMarks().forEach(Set::clear);
@@ -281,7 +284,7 @@ final class Timeline {
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             returnFolders
                     .keySet()
-                    .removeIf(key -> cutover.returningMessages().contains(key)
+                    .removeIf(key -> listed.contains(key)
                             && (cutover.rulesVersion() >= 3
                                     || !upgradedEmails.contains(
                                             messages.get(key).emailId())));
@@ -322,7 +325,8 @@ final class Timeline {
 
     /** Returns whether the pending return of {@code key} has overridden its removal by {@code entry}. */
     private boolean applyPendingReturn(Entry entry, MessageKey key) {
-        if (!entry.lastInGroups().contains(key)
+        if (!entry.lastInGroups().containsKey(key)
+                || pendingReturns.hasRemainingMessage(entry.lastInGroups().get(key), key)
                 || !pendingReturns.mayReturn(key)
                 || !isEnabled(Rule.RETURN_IN_REPLAY)) {
             return false;
@@ -354,6 +358,9 @@ final class Timeline {
         for (Named named : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(named));
+            if (entry.verb() instanceof Verb.Copy || entry.verb() instanceof Verb.Append) {
+                pendingReturns.inheritReturn(named.key(), copyKey);
+            }
             boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId()))
                     && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
@@ -536,8 +543,8 @@ final class Timeline {
         markHandled(key, openedWhileDisplaced);
     }
 
-    boolean isUnread(MessageKey key) {
-        return !messages.get(key).flags().contains(SEEN) || gainedSeen.contains(key);
+    boolean isOpenedWhileDisplaced(MessageKey key) {
+        return openedWhileDisplaced.contains(key);
     }
 
     boolean isCopiedWhileDisplaced(MessageKey key) {
