@@ -5,7 +5,7 @@ None needs a fault. All six are fixed, under rules version 3 and feature level 3
 
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
-| replay-2, loss | Move to Work, undo, revert, move to Trash and empty it, undo again | The reverted undo's `Cutover` still turned the return folder into a pending return, which a move to Trash ends | Replay ignores the list of a reverted `Cutover` |
+| replay-2, loss | Move to Work, undo, revert, move to Trash and empty it, undo again | The reverted undo's `Cutover` still turned the return folder into a pending return, which a move to Trash ends | A reverted `Cutover` leaves the return folder beside the pending return |
 | replay-3, loss | Rule 2 reinstates a cancelled copy as the last message, and its folder is emptied | A cancelled copy got an entry without a folder | It inherits its source's entry |
 | replay-4, loss | Mark Junk read, undo, move the old UID to Work, empty Work | The forwarded move required unread mail, and a cutover expires the mark for a `\Seen` gained in bulk | It requires only that the message was not opened, as rule 6 does |
 | replay-5, loss | After the undo, copy the old UID to Work, empty Work, move the old UID to Trash | The source still counted as copied | `ReturnFolders.guardMove` skips the move if no other message of the group remains |
@@ -14,6 +14,16 @@ None needs a fault. All six are fixed, under rules version 3 and feature level 3
 
 **Rejected.** For replay-4, also accepting mail whose body was never shown would still lose it behind a synchronizer, which downloads every body.
 For replay-6, the fix of replay-2 is not enough for a reverted revert. Searching the replay's own entries for the group would depend on the rewind point.
+
+**Two further losses** showed in 2,850 random histories from the tester's generator, on a real node. Each has a case in `ReturnFoldersTest` that failed without its fix.
+
+- The first fix of replay-2 ignored a reverted `Cutover` altogether. A source that had been copied then got no pending return, so its later copies had none,
+  although their live rows kept them in the group.
+- After a cancelled move, a later move gave the message the user's own folder as its return folder, and the cutover replaced the pending return with that.
+  A pending return now keeps its folder.
+
+That generator also leaves an email twice in INBOX if its source has `\Deleted` and awaits the expunge, as trash-1 requires. In one history, two copies
+that a cancelled move had put into different groups both returned.
 
 **Cost.** Mail that was read before the cutover, moved through its old UID and then expunged in place returns once. The removal of a group's last
 message records up to 32 more ids.

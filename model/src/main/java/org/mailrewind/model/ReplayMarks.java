@@ -109,7 +109,9 @@ public final class ReplayMarks {
                 .filter(Objects::nonNull)
                 .toList();
         target.addGroup(group);
-        target.setFolder(id, folder);
+        if (target.getEntry(id).getFolder().isEmpty()) {
+            target.setFolder(id, folder);
+        }
         for (Message source : group) {
             if (target.getEntry(source.id()).getFolder().isEmpty()
                     && Protection.canTakeOver(source, folder, state.getLastUndo())) {

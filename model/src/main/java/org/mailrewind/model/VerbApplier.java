@@ -480,14 +480,13 @@ public final class VerbApplier {
                         .toList();
         boolean hasPendingReturns = cutoverVersion.isAtLeast(RulesVersion.V3);
         if (hasPendingReturns) {
-            if (isReverted.test(cutover.getUndo())) {
-                listedIds = List.of();
-            }
             marks.pendingReturns.recordCutover(cutover.getUndo());
             listedIds.forEach(id -> marks.addPendingReturn(marks.pendingReturns, id, state));
         }
+        boolean keepsReturnFolders = hasPendingReturns && isReverted.test(cutover.getUndo());
         for (MessageId id : listedIds) {
-            if (marks.returnFolders.containsKey(id)
+            if (!keepsReturnFolders
+                    && marks.returnFolders.containsKey(id)
                     && (hasPendingReturns
                             || !marks.isUpgraded(
                                     Objects.requireNonNull(state.getMessage(id)).emailId()))) {

@@ -280,6 +280,35 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @Test
+    void redoProtectsACopyOfAnAlreadyCopiedSource() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        call(Requests.copy(selectAll(TRASH), "Archive"));
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.copy(selectAll(TRASH), "Drafts"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        runUndo(createFilterRepair("keep;"));
+
+        List.of(TRASH, "Archive", "Drafts").forEach(this::emptyFolder);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void returnFolderFromACancelledMoveDoesNotReplaceThePendingReturn() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        directive.setRewindPoint(createSnapshot());
+        call(Requests.move(selectAll(TRASH), "Archive").setClientAddress(OTHER_CLIENT));
+        call(Requests.move(selectAll("Archive"), "Drafts"));
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        call(Requests.move(selectAll("Drafts"), TRASH));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

@@ -266,11 +266,14 @@ final class Timeline {
 
     private void cutOver(long position, Verb.Cutover cutover) {
         lastUndo = cutover.undo();
-        Set<MessageKey> listed = cutover.rulesVersion() >= 3 && revertedUndos.contains(lastUndo)
+        Set<MessageKey> cleared = cutover.rulesVersion() >= 3 && revertedUndos.contains(lastUndo)
                 ? Set.of()
                 : cutover.returningMessages();
         if (cutover.rulesVersion() >= 3 && isEnabled(Rule.RETURN_AFTER_CUTOVER)) {
-            listed.stream().sorted().filter(returnFolders::containsKey).forEach(this::addPendingReturn);
+            cutover.returningMessages().stream()
+                    .sorted()
+                    .filter(returnFolders::containsKey)
+                    .forEach(this::addPendingReturn);
         }
         if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
             listExpiringMarks().forEach(Set::clear);
@@ -284,7 +287,7 @@ final class Timeline {
         } else if (isEnabled(Rule.RULE_4_CUTOVER_CLEARS_LISTED)) {
             returnFolders
                     .keySet()
-                    .removeIf(key -> listed.contains(key)
+                    .removeIf(key -> cleared.contains(key)
                             && (cutover.rulesVersion() >= 3
                                     || !upgradedEmails.contains(
                                             messages.get(key).emailId())));
@@ -313,7 +316,7 @@ final class Timeline {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(messages.get(group.getLast()).emailId());
-        pendingReturns.returns.put(listedKey, pending);
+        pendingReturns.returns.putIfAbsent(listedKey, pending);
         for (MessageKey key : group) {
             pendingReturns.groupIds.putIfAbsent(key, groupId);
             if (!openedWhileDisplaced.contains(key)
