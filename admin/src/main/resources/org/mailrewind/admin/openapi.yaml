@@ -150,7 +150,7 @@ paths:
           application/json:
             schema:
               required: [name]
-              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer, maximum: 4000000000}, subscribed: {type: boolean, description: "`false` unsubscribes only a folder that has never held mail"}}
+              properties: {name: {type: string}, uid_validity: {type: integer}, uid_next: {type: integer, maximum: 4000000000}, reserved_uid_next: {type: integer, maximum: 4000000000, description: "If the folder takes `uid_validity`, only imported messages get lower UIDs. A request with `uid_next` skips the rest."}, subscribed: {type: boolean, description: "`false` unsubscribes only a folder that has never held mail"}}
       responses: {"200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Folder"}}}}}
   /api/v1/mailboxes/{address}/subscriptions:
     post:
@@ -628,6 +628,7 @@ components:
         subscriptions: {type: array, items: {type: string}}
     Folder:
       properties:
+        id: {type: integer, description: "Survives a rename. A mailbox that replaces a deleted one has other ids."}
         name: {type: string}
         uid_validity: {type: integer}
         uid_next: {type: integer}

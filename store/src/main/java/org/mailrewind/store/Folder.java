@@ -14,11 +14,14 @@ public final class Folder {
     private static final int KEYWORD_FREE = 2;
     private static final int FOLLOWS_GAP = 4;
     private static final int ID_IS_AMBIGUOUS = 8;
+    private static final int HAS_RESERVED_UIDS = 16;
 
     final long id;
     String name;
     long uidValidity;
     long uidNext = 1;
+    /** The source of an unfinished import may have used the UIDs below this one, so only imported messages get them. */
+    long reservedUidNext;
     /** Each verb that clients can notice adds 1. A published stage adds more. */
     long highestModseq = 1;
     /** The position of the last such verb, whose history row links to the one before. A staged cutover does not count. */
@@ -146,6 +149,11 @@ public final class Folder {
         return isIdAmbiguous;
     }
 
+    /** Returns the next UID for a message that does not keep an imported one. */
+    long getNextUnreservedUid() {
+        return Math.max(uidNext, reservedUidNext);
+    }
+
     boolean hasSkippedUids() {
         return !skippedModseqs.isEmpty();
     }
@@ -158,7 +166,7 @@ public final class Folder {
                 uidValidity = head.renewedUidValidity + id - head.firstFolderId;
                 isIdAmbiguous = true;
             } else {
-                uidNext = gap.advanceUidNext(uidNext);
+                uidNext = gap.advanceUidNext(getNextUnreservedUid());
                 long previousModseq = highestModseq;
                 highestModseq += HistoryGap.SKIPPED_MODSEQ_COUNT + gap.endPosition() - gap.startPosition();
                 skippedModseqs = Stream.concat(
@@ -191,6 +199,9 @@ public final class Folder {
                     .limit(in.readInt())
                     .toList();
         }
+        if ((flags & HAS_RESERVED_UIDS) != 0) {
+            folder.reservedUidNext = in.readVarint();
+        }
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
         folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
@@ -213,10 +224,14 @@ public final class Folder {
                 .putVarint((hasRedirects ? HAS_REDIRECTS : 0)
                         | (keywordFree ? KEYWORD_FREE : 0)
                         | (gapCount != 0 ? FOLLOWS_GAP : 0)
-                        | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0));
+                        | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0)
+                        | (reservedUidNext > uidNext ? HAS_RESERVED_UIDS : 0));
         if (gapCount != 0) {
             out.putVarint(gapCount).putVarint(skippedModseqs.size());
             skippedModseqs.forEach(range -> out.putVarint(range.before()).putVarint(range.after()));
+        }
+        if (reservedUidNext > uidNext) {
+            out.putVarint(reservedUidNext);
         }
         tailChunk.encode(out.putVarint(tailChunkIndex));
         if (lastStage != null) {

@@ -32,8 +32,8 @@ final class FolderDelta {
     private int changeCount;
 
     FolderDelta(Folder folder, boolean isStaged) {
-        long reservedUidCount = Math.min(RESERVED_UID_COUNT, (Folder.MAX_UID - folder.uidNext) / 8);
-        firstUid = folder.uidNext + (isStaged ? reservedUidCount : 0);
+        long reservedUidCount = Math.min(RESERVED_UID_COUNT, (Folder.MAX_UID - folder.getNextUnreservedUid()) / 8);
+        firstUid = folder.getNextUnreservedUid() + (isStaged ? reservedUidCount : 0);
         uidNext = firstUid;
         modseq = folder.highestModseq + (isStaged ? RESERVED_MODSEQ_COUNT : 1);
     }
@@ -76,7 +76,8 @@ final class FolderDelta {
     /** Returns whether live writes have reached the UIDs or the MODSEQ of a staged cutover. */
     boolean isOvertakenBy(Folder folder) {
         // Once a later stage has replaced its summary, only a large MODSEQ jump makes clients scan the folder.
-        return folder.uidNext > firstUid || folder.highestModseq + HistoryTable.MAX_FOLLOWED_LINK_COUNT >= modseq;
+        return folder.getNextUnreservedUid() > firstUid
+                || folder.highestModseq + HistoryTable.MAX_FOLLOWED_LINK_COUNT >= modseq;
     }
 
     void applyTo(StoredMailbox mailbox, Folder folder) {

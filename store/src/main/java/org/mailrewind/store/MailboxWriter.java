@@ -53,6 +53,8 @@ public final class MailboxWriter extends StoredMailbox {
     private long cutoverUndo;
     /** The stage that this command publishes, or zero. */
     private long publishedStageId;
+    /** The message that is being appended may take a reserved UID. */
+    private boolean keepsImportedUid;
 
     MailboxWriter(ShardWriter shard, MailboxId id, MailboxHead head) {
         super(shard, shard.rows, id, head);
@@ -262,13 +264,21 @@ public final class MailboxWriter extends StoredMailbox {
         }
     }
 
-    /** Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY. */
-    public void importCounters(Folder folder, long uidValidity, long uidNext) {
+    /**
+     * Takes over an imported folder's counters: UIDNEXT only rises, and a used folder keeps its UIDVALIDITY.
+     *
+     * @param uidNext if positive, it ends the import, and the remaining reserved UIDs are skipped
+     * @param reservedUidNext applies only if the folder takes {@code uidValidity}
+     */
+    public void importCounters(Folder folder, long uidValidity, long uidNext, long reservedUidNext) {
         // An earlier folder may have used the same UIDVALIDITY for more UIDs than the source knows of.
         boolean mayReuseUids = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
                 && (folders.mayHaveHadFolder(folder.name) || folder.hasSkippedUids() || mayHaveLostFolders());
         if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null && !mayReuseUids) {
             folder.uidValidity = uidValidity;
+            if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                folder.reservedUidNext = Math.max(folder.reservedUidNext, reservedUidNext);
+            }
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
                 // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of
                 // changes, even one that began at an earlier import.
@@ -278,9 +288,24 @@ public final class MailboxWriter extends StoredMailbox {
             // A value near the 32-bit limit would leave none for later folders.
             head.lastUidValidity = Math.max(head.lastUidValidity, Math.min(uidValidity, 4_000_000_000L));
         }
-        folder.uidNext = Math.max(folder.uidNext, uidNext);
+        if (uidNext != 0) {
+            folder.uidNext = Math.max(folder.getNextUnreservedUid(), uidNext);
+        }
         folders.markDirty(folder);
         flush();
+    }
+
+    /** Runs {@code append}, whose message gets {@code uid}, even a reserved one, unless that is below the folder's UIDNEXT. */
+    public void appendWithImportedUid(Folder folder, long uid, Runnable append) {
+        keepsImportedUid = uid >= folder.uidNext;
+        try {
+            folder.uidNext = Math.max(folder.uidNext, uid);
+            folders.markDirty(folder);
+            flush();
+            append.run();
+        } finally {
+            keepsImportedUid = false;
+        }
     }
 
     /** A backup that is restored after a loss lacks the UIDs of the lost mail, also if its mailbox was created anew. */
@@ -383,7 +408,11 @@ public final class MailboxWriter extends StoredMailbox {
 
         @Override
         long allocateUid(long folderId) {
-            return folders.get(folderId).uidNext++;
+            Folder folder = folders.get(folderId);
+            if (!keepsImportedUid) {
+                folder.uidNext = folder.getNextUnreservedUid();
+            }
+            return folder.uidNext++;
         }
 
         @Override

@@ -553,6 +553,82 @@ class BackupIT {
         assertThat(listMessages(address)).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newMailAfterAnUnfinishedImportGetsNoUidOfTheSource(boolean arrivesByUndo) throws Exception {
+        String point = arrivesByUndo ? misfileDeliveries() : null;
+        CLUSTER.run("mailbox", "set-quota", address, "10KiB");
+        writeSourceFile("dovecot-uidlist", "3 V7 N9\n1 :1\n2 :2\n");
+        writeSourceFile("cur/1:2,", createEmail("small"));
+        writeSourceFile("cur/2:2,", createEmail("large") + "text\r\n".repeat(5000));
+        assertThat(importBackup(address).path("failures").toString()).contains("stops at UID 2");
+
+        if (arrivesByUndo) {
+            CLUSTER.runUndo(point, "keep;");
+        } else {
+            append("INBOX", createEmail("new"));
+        }
+
+        assertThat(listMessages(address)).extracting(Message::uid).startsWith(1L, 9L);
+    }
+
+    @Test
+    void restoreSkipsTheUidsThatFollowedTheExport() throws Exception {
+        append("INBOX", createEmail("exported"));
+        exportMailbox();
+        String restoredAddress = CLUSTER.takeUnusedMailbox();
+
+        importBackup(restoredAddress);
+        uploadEmail(restoredAddress, "INBOX", "new");
+        uploadEmail(restoredAddress, "Sent", "sent");
+
+        assertThat(listMessages(restoredAddress))
+                .extracting(Message::uid)
+                .hasSize(3)
+                .filteredOn(uid -> uid <= 1 << 20)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void exportRefusesTheDirectoryOfAnEarlierMailboxWithItsAddress() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.start("--storage-nodes", "1", "--frontends", "1", "--shards", "1", "--retention", "1s")) {
+            String[] creation = {
+                "mailbox",
+                "create",
+                "--passwd-file",
+                cluster.writeFile("ann@example.com:{PLAIN}" + TestCluster.PASSWORD)
+            };
+            String[] export = {"mailbox", "export", "ann@example.com", "--maildir", backup.toString()};
+            cluster.run(creation);
+            cluster.run(export);
+            cluster.run("mailbox", "delete", "ann@example.com");
+            TestCluster.waitUntil(
+                    "the address is free", () -> cluster.execute(creation).exitStatus() == 0);
+
+            assertThat(cluster.execute(export).stderr()).contains("export into a new directory");
+        }
+    }
+
+    @Test
+    void importReportsAnUnfinishedFirstExport() throws Exception {
+        append("Sent", createEmail("invoice"));
+        hook = request -> request.contains("/messages?folder=Sent") ? Fault.REFUSAL : Fault.NONE;
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("500");
+        hook = _ -> Fault.NONE;
+
+        assertThat(importBackup(address).path("failures").toString()).contains("has not finished");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cur/1:2,S", ".Sent/new/1", "Sent/cur/1"})
+    void exportRefusesTheMaildirOfAnotherServer(String file) throws Exception {
+        writeSourceFile(file, createEmail("invoice"));
+
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+        assertThat(backup.resolve("dovecot-uidlist")).doesNotExist();
+    }
+
     @Test
     void importFindsMailThatAClientMovedByAppend() throws Exception {
         append("INBOX \"04-Jan-2021 10:00:00 +0000\"", createEmail("invoice"));

@@ -32,6 +32,7 @@ final class MailJson {
 
     static ObjectNode describeFolder(FolderStatus folder) {
         return Json.createObject()
+                .put("id", folder.getId())
                 .put("name", folder.getName())
                 .put("uid_validity", Integer.toUnsignedLong(folder.getUidValidity()))
                 .put("uid_next", Integer.toUnsignedLong(folder.getUidNext()))

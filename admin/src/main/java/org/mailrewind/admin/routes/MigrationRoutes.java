@@ -75,13 +75,14 @@ public final class MigrationRoutes {
     }
 
     private JsonNode importFolder(Request request) throws InterruptedException {
-        Fields fields = request.readFields("name", "uid_validity", "uid_next", "subscribed");
+        Fields fields = request.readFields("name", "uid_validity", "uid_next", "reserved_uid_next", "subscribed");
         String address = MailboxRoutes.getAddress(backend, request);
         String name = FolderNames.validate(fields.getText("name"));
         CreateFolderRequest.Builder folder = CreateFolderRequest.newBuilder()
                 .setName(name)
                 .setImportUidValidity(getUnsigned(fields, "uid_validity", UidSet.MAX_UID))
-                .setImportUidNext(getUnsigned(fields, "uid_next", FolderNames.MAX_IMPORTED_UID));
+                .setImportUidNext(getUnsigned(fields, "uid_next", FolderNames.MAX_IMPORTED_UID))
+                .setImportReservedUidNext(getUnsigned(fields, "reserved_uid_next", FolderNames.MAX_IMPORTED_UID));
         backend.checkUpgradeFinished("import");
         try {
             runAuditedImport(

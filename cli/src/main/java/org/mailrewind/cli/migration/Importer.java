@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ import org.mailrewind.model.FolderNames;
 public final class Importer {
     private static final String CONFLICT_CODE = "conflict";
     private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", CONFLICT_CODE);
+
+    /** More UIDs than a folder uses between its export and the loss of its cluster. */
+    private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
 
     private enum Outcome {
         IMPORTED,
@@ -74,6 +78,7 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
+        boolean mayBeExport = mayBeExport(folders);
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -88,7 +93,12 @@ public final class Importer {
             if (folder.kind() == SourceFolder.Kind.SUBSCRIPTION) {
                 importSubscription(folder.name());
             } else if (folder.kind() == SourceFolder.Kind.PRESENT || !messages.isEmpty()) {
-                importFolder(folder, messages, selectUidValidity(folder, renamedFolders), matches);
+                importFolder(
+                        folder,
+                        messages,
+                        selectUidValidity(folder, renamedFolders),
+                        chooseReservedUidNext(folder, mayBeExport),
+                        matches);
                 folderCount++;
             }
         }
@@ -107,10 +117,7 @@ public final class Importer {
      * another server has given it to two folders, whereas an export may have kept the directory of the old name.
      */
     private static Set<String> findRenamedFolders(JsonNode mailbox, List<SourceFolder> folders) {
-        List<SourceFolder.Message> messages =
-                folders.stream().flatMap(folder -> folder.messages().stream()).toList();
-        boolean mayBeExport =
-                messages.isEmpty() || messages.stream().anyMatch(message -> message.exportedEmailId() != null);
+        boolean mayBeExport = mayBeExport(folders);
         Map<String, Long> sourceValues = new HashMap<>();
         folders.forEach(folder -> sourceValues.merge(folder.name(), folder.uidValidity(), Math::max));
         Set<Long> renamedValues = new HashSet<>();
@@ -128,6 +135,23 @@ public final class Importer {
         }
         names.removeIf(name -> FolderNames.isPermanent(name) || !renamedValues.contains(sourceValues.get(name)));
         return names;
+    }
+
+    private static boolean mayBeExport(List<SourceFolder> folders) {
+        List<SourceFolder.Message> messages =
+                folders.stream().flatMap(folder -> folder.messages().stream()).toList();
+        return messages.isEmpty() || messages.stream().anyMatch(message -> message.exportedEmailId() != null);
+    }
+
+    /**
+     * Returns a UID above those that the source has used. An exported folder stays in use, and so does an earlier
+     * restoration of it, which the random count avoids.
+     */
+    private static long chooseReservedUidNext(SourceFolder folder, boolean mayBeExport) {
+        long skippedCount = mayBeExport
+                ? ThreadLocalRandom.current().nextLong(MIN_SKIPPED_UID_COUNT, 2 * MIN_SKIPPED_UID_COUNT)
+                : 0;
+        return folder.uidNext() + Math.min(skippedCount, (FolderNames.MAX_IMPORTED_UID - folder.uidNext()) / 8);
     }
 
     /** Returns the UIDVALIDITY to request, or 0 if the folder must not keep its UIDs. */
@@ -149,11 +173,15 @@ public final class Importer {
     }
 
     private void importFolder(
-            SourceFolder folder, List<SourceFolder.Message> messages, long uidValidity, Matches matches)
+            SourceFolder folder,
+            List<SourceFolder.Message> messages,
+            long uidValidity,
+            long reservedUidNext,
+            Matches matches)
             throws IOException, InterruptedException {
         JsonNode created;
         try {
-            created = createFolder(folder, uidValidity, 0);
+            created = createFolder(folder, uidValidity, 0, uidValidity == 0 ? 0 : reservedUidNext);
         } catch (ApiException e) {
             recordFailure("folder " + folder.name(), e);
             return;
@@ -181,7 +209,7 @@ public final class Importer {
             }
         }
         if (keepsUids) {
-            createFolder(folder, uidValidity, folder.uidNext());
+            createFolder(folder, uidValidity, folder.uidNext(), 0);
         }
         for (SourceFolder.Message message : byUnusedUid.getOrDefault(false, List.of())) {
             outcomes.add(importMessage(folder, message, keepsUids ? message.uid() : 0, matches));
@@ -286,13 +314,14 @@ public final class Importer {
         failures.addObject().put("source", source).put("error", error);
     }
 
-    private JsonNode createFolder(SourceFolder folder, long uidValidity, long uidNext)
+    private JsonNode createFolder(SourceFolder folder, long uidValidity, long uidNext, long reservedUidNext)
             throws IOException, InterruptedException {
         ObjectNode body = Json.createObject()
                 .put("name", folder.name())
                 .put("subscribed", folder.subscribed())
                 .put("uid_validity", uidValidity == 0 ? null : uidValidity)
-                .put("uid_next", uidNext == 0 ? null : uidNext);
+                .put("uid_next", uidNext == 0 ? null : uidNext)
+                .put("reserved_uid_next", reservedUidNext == 0 ? null : reservedUidNext);
         return client.post(Resource.of("mailboxes", address, "folders"), body);
     }
 }

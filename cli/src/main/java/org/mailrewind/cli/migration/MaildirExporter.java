@@ -81,7 +81,7 @@ public final class MaildirExporter {
 
     private ObjectNode writeMailbox(Path root, JsonNode initialMailbox) throws IOException, InterruptedException {
         totalCount = initialMailbox.path("message_count").asLong();
-        claimDirectory(root, initialMailbox.path("address").asText());
+        claimDirectory(root, initialMailbox);
         renameEarlierDirectories(root);
         ConsistentListing.Result result = listing.visitFolders(initialMailbox, folder -> {
             Path directory = findDirectory(root, folder.path("name").asText());
@@ -127,10 +127,20 @@ public final class MaildirExporter {
     }
 
     /** An export keeps a file whose name fits its message. Another mailbox or installation can give other mail that name. */
-    private void claimDirectory(Path root, String mailbox) throws IOException, InterruptedException {
+    private void claimDirectory(Path root, JsonNode description) throws IOException, InterruptedException {
+        String mailbox = description.path("address").asText();
+        // A mailbox that replaces a deleted one has its address, but new folder ids.
+        long inboxId = description
+                .path("folders")
+                .valueStream()
+                .filter(folder -> folder.path("name").asText().equals(FolderNames.INBOX))
+                .mapToLong(folder -> folder.path("id").asLong())
+                .findFirst()
+                .orElse(0);
         JsonNode installationId = client.get(Resource.of("cluster")).path("installation_id");
-        String source =
-                installationId.isTextual() ? mailbox + " of the installation " + installationId.asText() : mailbox;
+        String source = installationId.isTextual()
+                ? mailbox + " (INBOX id " + inboxId + ") of the installation " + installationId.asText()
+                : mailbox;
         Path file = root.resolve(MaildirFormat.SOURCE_FILE);
         // Release 0.2.0 wrote no such file, and a cluster has no installation id until all its nodes are upgraded.
         String previousSource =

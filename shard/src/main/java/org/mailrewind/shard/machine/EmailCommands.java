@@ -238,13 +238,15 @@ public final class EmailCommands {
                     request.getImportOptions().getFingerprint(),
                     new DuplicateRecord(shard.getTimeMs(), emailId, false, 0));
         }
-        if (request.getImportOptions().getUid() != 0) {
-            mailbox.importCounters(
-                    folder, 0, Integer.toUnsignedLong(request.getImportOptions().getUid()));
-        }
         Append.Builder append =
                 Append.newBuilder().setFolder(folder.getName()).setFlags(Flags.add(Flags.NONE, request.getFlags()));
-        log.apply(Verb.newBuilder().setAppend(append), source);
+        Verb.Builder verb = Verb.newBuilder().setAppend(append);
+        long importedUid = Integer.toUnsignedLong(request.getImportOptions().getUid());
+        if (importedUid == 0) {
+            log.apply(verb, source);
+        } else {
+            mailbox.appendWithImportedUid(folder, importedUid, () -> log.apply(verb, source));
+        }
         return Objects.requireNonNull(mailbox.findMessage(MessageId.of(emailId.value(), 0)));
     }
 

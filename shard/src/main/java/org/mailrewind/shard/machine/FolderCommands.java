@@ -54,7 +54,8 @@ final class FolderCommands {
                     .importCounters(
                             folder,
                             Integer.toUnsignedLong(request.getImportUidValidity()),
-                            Integer.toUnsignedLong(request.getImportUidNext()));
+                            Integer.toUnsignedLong(request.getImportUidNext()),
+                            Integer.toUnsignedLong(request.getImportReservedUidNext()));
         }
         return MailboxResponse.newBuilder()
                 .setFolder(Responses.toStatus(folder))
