@@ -233,7 +233,13 @@ public final class PasswordHashes {
             case "SHA", "SHA1" -> parseDigest("SHA-1", field, false);
             case "SHA256" -> parseDigest("SHA-256", field, false);
             case "SHA512" -> parseDigest("SHA-512", field, false);
-            case "MD5" -> field.value().startsWith("$") ? parseMd5Crypt(field) : parseDigest("MD5", field, false);
+            case "MD5" ->
+                field.value().startsWith("$")
+                                || (field.encoding() != null
+                                        && field.decodeBytes(false).length
+                                                > DigestUtils.getMd5Digest().getDigestLength())
+                        ? parseMd5Crypt(field)
+                        : parseDigest("MD5", field, false);
             default ->
                 throw new IllegalArgumentException("the password scheme " + field.scheme()
                         + " is not supported; use one such as ARGON2ID, BLF-CRYPT, SHA512-CRYPT or PLAIN");

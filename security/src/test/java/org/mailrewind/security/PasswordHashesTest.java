@@ -23,6 +23,7 @@ class PasswordHashesTest {
                 "{SSHA512}gwLkMKeEoS8/BSB22svmK4oVynbLUJc47z2SS/Si1Eoq+3Qj3sJ9/e16jDCjJQuvjqf7LsaGM+1BZCihlQWQ0X23rx0=",
                 "{MD5-CRYPT}$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
                 "$1$SFYI7CY1$ItdQPHkzPyE9vPH.mHFZx0",
+                "{MD5.HEX}2431243331505765634a71244b497571672f4f55334630305061744e656276386d2e",
                 "{MD5}$1$31PWecJq$KIuqg/OU3F00PatNebv8m.",
                 "{SSHA}Lvt7bzbfesHtIDIDDsWawnCjQdX/ScFh",
                 "{SSHA.HEX}bdc2866115a70bbbec582cf74502ea6efe1352ca207b69b1",
