@@ -107,6 +107,20 @@ class PlacementIT {
     }
 
     @Test
+    void additionIsRefusedIfItContradictsTheNode() throws Exception {
+        cluster = TestCluster.start("--storage-nodes", "1", "--shards", "1", "--frontends", "1");
+        String address = getNode("storage1").path("rpc_address").asText();
+
+        assertThat(cluster.execute(
+                                "cluster", "add-node", "other", "--address", address.replace("127.0.0.1", "localhost"))
+                        .stderr())
+                .contains("advertises " + address);
+        assertThat(cluster.execute("cluster", "add-node", "storage1", "--address", address, "--zone", "rack2")
+                        .stderr())
+                .contains("cannot join zone rack2");
+    }
+
+    @Test
     void soleFounderRejoinsTheGrownClusterAfterLosingItsDisk() throws Exception {
         cluster = TestCluster.start("--storage-nodes", "1", "--shards", "2", "--frontends", "1");
         List<String> mailboxes = cluster.createMailboxes(MAILBOX_COUNT);

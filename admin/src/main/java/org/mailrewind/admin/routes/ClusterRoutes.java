@@ -14,6 +14,7 @@ import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.StatusRequest;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.rpc.NodeAddress;
@@ -43,8 +44,40 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 .setName(fields.getText("name"))
                 .setRpcAddress(NodeAddress.parse(fields.getText("rpc_address")).toString())
                 .setZone(fields.findText("zone").orElse(""));
+        checkNodeAgrees(node.build());
         checkSoleNodeKnows(node.build());
         return changeMembership(request, Command.newBuilder().setAddNode(node));
+    }
+
+    /** Heartbeats identify a node by the text of its advertised address, and restore its configured zone. */
+    private void checkNodeAgrees(NodeDescription added) {
+        NodeDescription reported = agent.getRpcClient()
+                .call(
+                        NodeAddress.parse(added.getRpcAddress()),
+                        NodeMethods.GET_STATUS,
+                        StatusRequest.getDefaultInstance(),
+                        ClusterSurvey.PROBE_TIMEOUT)
+                .thenApply(response -> response.getReport().getDescription())
+                // A node may be added before it starts.
+                .exceptionally(_ -> added.toBuilder().clearZone().build())
+                .join();
+        if (!reported.getRpcAddress().equals(added.getRpcAddress())) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    added.getName() + " was not added: the node at " + added.getRpcAddress() + " advertises "
+                            + reported.getRpcAddress() + "; give that as --address");
+        }
+        String zone = reported.getZone().isEmpty()
+                ? Topologies.findByAddress(backend.getTopology(), added.getRpcAddress())
+                        .map(member -> member.getDescription().getZone())
+                        .orElse(added.getZone())
+                : reported.getZone();
+        if (!added.getZone().isEmpty() && !added.getZone().equals(zone)) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    added.getName() + " cannot join zone " + added.getZone() + ", because its zone is '" + zone
+                            + "'; set the zone in its entry of cluster.storage_nodes, and restart it");
+        }
     }
 
     /**

@@ -29,7 +29,7 @@ import org.mailrewind.rpc.RpcClient;
 
 /** What the nodes of a topology say about themselves at one moment. It does not depend on the coordinator. */
 final class ClusterSurvey {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     /** The only release whose reports have no version. */
     private static final String UNREPORTED_VERSION = "0.1.0";
@@ -208,6 +208,12 @@ final class ClusterSurvey {
         String name = node.getDescription().getName();
         NodeReport report = response.getReport();
         reportsByName.put(name, report);
+        String advertisedAddress = report.getDescription().getRpcAddress();
+        if (!advertisedAddress.isEmpty()
+                && !advertisedAddress.equals(node.getDescription().getRpcAddress())) {
+            nodeWarnings.add(name + " was added as " + node.getDescription().getRpcAddress() + " but advertises "
+                    + advertisedAddress + ", so it gets no replica; remove it, and add it with that address");
+        }
         if (response.getTimeDisputed()) {
             disputedNodeNames.add(name);
         }
