@@ -258,7 +258,7 @@ class InvariantChecker:
             self.run_clients()
         before = list(self.pool.map(self.read_state, self.users))
         previews = self.read_changes(status["id"])
-        self.cluster.call_api("POST", "/undo/commit", {})
+        self.cluster.call_api("POST", "/undo/commit", {"repair_revision": status["repair_revision"]})
         status = self.cluster.wait_for_undo(status["id"])
         self.expect(status["state"] == "committed", "P7 UNDO_COMPLETES", None, status)
         self.undos.append((status["id"], time.monotonic()))
