@@ -507,6 +507,7 @@ class BackupIT {
 
     private void writeSourceFile(String name, String content) throws IOException {
         Files.createDirectories(backup.resolve("cur"));
+        Files.createDirectories(backup.resolve(name).getParent());
         Files.writeString(backup.resolve(name), content);
     }
 
@@ -627,6 +628,19 @@ class BackupIT {
 
         assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
         assertThat(backup.resolve("dovecot-uidlist")).doesNotExist();
+    }
+
+    @Test
+    void identicalEmailsKeepTheirDatesInARestore() throws Exception {
+        append("INBOX \"04-Jan-2021 10:00:00 +0000\"", createEmail("same"));
+        append("INBOX \"05-Jan-2021 10:00:00 +0000\"", createEmail("same"));
+        List<String> expected = describeMessages(address);
+        exportMailbox();
+        runImap("SELECT INBOX", "COPY 2 INBOX", "STORE 1:2 +FLAGS (\\Deleted)", "CLOSE");
+
+        importBackup(address);
+
+        assertThat(describeMessages(address)).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test

@@ -229,7 +229,8 @@ final class ClusterCommands extends BaseCommand {
                     String nodeName,
             @Option(
                             names = "--accept-data-loss",
-                            description = "Carry it out. Without this, only show what would be done.")
+                            description =
+                                    "Carry it out. Without this, only show the plan, and exit with 1 unless it is empty.")
                     boolean accepted)
             throws IOException, InterruptedException {
         // This also selects an upgraded node for the request, and that node checks the survivors' release.

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
@@ -142,6 +143,9 @@ public final class MaildirExporter {
                 ? mailbox + " (INBOX id " + inboxId + ") of the installation " + installationId.asText()
                 : mailbox;
         Path file = root.resolve(MaildirFormat.SOURCE_FILE);
+        if (Files.notExists(file)) {
+            checkHoldsOnlyExportedMail(root);
+        }
         // Release 0.2.0 wrote no such file, and a cluster has no installation id until all its nodes are upgraded.
         String previousSource =
                 Files.isRegularFile(file) ? Files.readString(file).strip() : mailbox;
@@ -159,6 +163,33 @@ public final class MaildirExporter {
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SOURCE_FILE, source + "\n");
         }
+    }
+
+    /** An export would replace another server's UID lists, and add a second file for each of its messages. */
+    private static void checkHoldsOnlyExportedMail(Path root) throws IOException {
+        for (Path directory : listReadableDirectories(root)) {
+            for (Path file : MaildirFormat.listMessageFiles(directory)) {
+                if (MaildirFormat.findExportedName(
+                                MaildirFormat.getBaseName(file.getFileName().toString()))
+                        == null) {
+                    throw new IOException(root + " holds mail that no export wrote, such as " + file
+                            + "; export into a new directory");
+                }
+            }
+        }
+    }
+
+    /** Omits a directory such as {@code lost+found}, which the top of a file system has. */
+    private static List<Path> listReadableDirectories(Path root) throws IOException {
+        List<Path> directories = new ArrayList<>(List.of(root));
+        for (int index = 0; index < directories.size(); index++) {
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(
+                    directories.get(index),
+                    entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(entry))) {
+                entries.forEach(directories::add);
+            }
+        }
+        return directories;
     }
 
     private void addFailure(String folderName, String error) {

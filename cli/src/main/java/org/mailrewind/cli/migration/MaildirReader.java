@@ -111,6 +111,15 @@ public final class MaildirReader {
                                 + MaildirFormat.FOLDER_LIST_FILE + " names it; the backup is incomplete")));
             }
         }
+        // An export writes the source file first and the subscriptions last.
+        if (subscriptions == null && Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE))) {
+            folders.add(createEmptyFolder(
+                    FolderNames.INBOX,
+                    Kind.UNREADABLE,
+                    List.of("the export or copy into " + tree.root()
+                            + " has not finished, so mail of any folder may be missing: it lacks the file "
+                            + MaildirFormat.SUBSCRIPTIONS_FILE)));
+        }
         if (subscriptions != null) {
             Set<String> names = new TreeSet<>(subscriptions);
             folders.stream()

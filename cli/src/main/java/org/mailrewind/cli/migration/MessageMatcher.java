@@ -33,7 +33,11 @@ final class MessageMatcher {
      * email id, which finds its message after a move to another folder. Its date does so after a move by APPEND.
      */
     private static final List<Function<Item, Object>> CRITERIA = List.of(
-            item -> List.of(item.folder(), item.uid()), Item::folder, Item::emailId, MessageMatcher::getMoveCriterion);
+            item -> List.of(item.folder(), item.uid()),
+            item -> List.of(item.folder(), item.dateSeconds()),
+            Item::emailId,
+            MessageMatcher::getMoveCriterion,
+            Item::folder);
 
     /** A source message, described as the stored message that it would be. */
     private record Source(Message message, Item item, String digest, boolean releasedVariant) {}
