@@ -169,8 +169,10 @@ final class CommandApplier {
 
     private Object applyWrite(MailboxCommand command) {
         MailboxRequest request = command.getRequest();
-        MailboxWriter mailbox =
-                Refusals.requireMailbox(shard.findMailboxWriter(new MailboxId(command.getMailboxId())), request);
+        MailboxWriter stored = shard.findMailboxWriter(new MailboxId(command.getMailboxId()));
+        MailboxWriter mailbox = isExemptFromRevocation(request)
+                ? Refusals.requireMailbox(stored, request.getAddress())
+                : Refusals.requireMailbox(stored, request);
         VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
         MessageCommands messages = new MessageCommands(log, Integer.toUnsignedLong(command.getTruncationUid()));
         return switch (request.getOperationCase()) {
@@ -203,6 +205,16 @@ final class CommandApplier {
             case REHASH_PASSWORD -> rehashPassword(mailbox.getId(), request);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
         };
+    }
+
+    /**
+     * A COPY must not stop halfway (RFC 9051 6.4.7), so a password change does not refuse its later pages. A history gap
+     * since the login does, because it may have dropped the earlier pages. An address's new mailbox has other folder ids.
+     */
+    private boolean isExemptFromRevocation(MailboxRequest request) {
+        return request.getCopy().getSelection().getResumed()
+                && request.getLoginEpoch() > shard.getLastGapEndPosition()
+                && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
     /** The request's login epoch has been checked, so the password has not changed since its verification. */
