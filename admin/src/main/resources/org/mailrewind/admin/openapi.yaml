@@ -673,7 +673,8 @@ components:
         messages_removed: {type: integer}
         error: {type: [string, "null"]}
         rewind_point: {type: string, description: A rewind point from which this operation can be cancelled}
-        cancelled_by: {type: array, items: {type: string}, description: The undos whose cancellation is in force}
+        cancelled_by: {type: array, items: {type: string}, description: "The undos whose cancellation is in force, each within its scope, except those in incomplete_cancellations"}
+        incomplete_cancellations: {type: array, items: {type: string}, description: "For a purge of every mailbox, the cancelling undos that skipped a mailbox for which no other undo cancels it"}
     Filter:
       properties:
         version: {type: integer}

@@ -133,7 +133,7 @@ public record OperationRoutes(Backend backend) {
         List<Operation> operations = backend.query(query).getOperationsList();
         CommittedUndos undos = new CommittedUndos(
                 backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList());
-        return Json.toArray(operations, operation -> describeOperation(operation, undos.listCancellingIds(operation)));
+        return Json.toArray(operations, operation -> describeOperation(operation, undos));
     }
 
     /** Returns an empty string for a purge of every mailbox. */
@@ -151,7 +151,7 @@ public record OperationRoutes(Backend backend) {
         };
     }
 
-    private static ObjectNode describeOperation(Operation operation, List<Long> cancellingUndos) {
+    private static ObjectNode describeOperation(Operation operation, CommittedUndos undos) {
         PurgeRequest purge = operation.getPurge();
 
         return describeOrigin(operation.getOrigin())
@@ -164,7 +164,10 @@ public record OperationRoutes(Backend backend) {
                 .put("messages_removed", operation.getMessagesRemoved())
                 .put("error", Json.toNullIfEmpty(operation.getError()))
                 .put("rewind_point", Names.formatTime(operation.getRewindTimeMs()))
-                .set("cancelled_by", Json.toArray(cancellingUndos, Names::formatUndo));
+                .<ObjectNode>set("cancelled_by", Json.toArray(undos.listCancellingIds(operation), Names::formatUndo))
+                .set(
+                        "incomplete_cancellations",
+                        Json.toArray(undos.listIncompleteCancellationIds(operation), Names::formatUndo));
     }
 
     private JsonNode listSnapshots() throws InterruptedException {

@@ -39,7 +39,12 @@ function formatUndoIds(ids, undos) {
  */
 export function describeOperationEffect(operation, undos) {
   const cancellations = formatUndoIds(operation.cancelled_by, undos);
-  return describeOperation(operation) + (cancellations && `; cancelled by ${cancellations}`);
+  const incompleteCancellations = formatUndoIds(operation.incomplete_cancellations ?? [], undos);
+  return (
+    describeOperation(operation) +
+    (cancellations && `; cancelled by ${cancellations}`) +
+    (incompleteCancellations && `; the cancellation by ${incompleteCancellations} skipped mailboxes`)
+  );
 }
 
 /**

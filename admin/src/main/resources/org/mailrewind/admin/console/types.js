@@ -29,7 +29,7 @@
 /**
  * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox" | "unknown", time: string, actor: string,
  *   mailbox: string | null, folder: string | null, messages_removed: number, rewind_point: string,
- *   cancelled_by: string[]}} Operation
+ *   cancelled_by: string[], incomplete_cancellations?: string[]}} Operation
  */
 
 /** @typedef {{name: string, time: string, actor: string, complete: boolean}} Snapshot */

@@ -22,6 +22,7 @@ final class OperationCommands extends BaseCommand {
                         "folder",
                         "messages_removed",
                         "rewind_point",
-                        "cancelled_by"));
+                        "cancelled_by",
+                        "incomplete_cancellations"));
     }
 }

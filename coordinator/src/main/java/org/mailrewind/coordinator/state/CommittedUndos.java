@@ -77,16 +77,37 @@ public final class CommittedUndos {
                 .toList();
     }
 
-    /** Returns the ids of the undos whose cancellation of {@code operation} is in force. */
+    /** Returns the ids of the undos whose cancellation of {@code operation} is in force and is not incomplete. */
     public List<Long> listCancellingIds(Operation operation) {
+        return listCancellationIds(operation, true);
+    }
+
+    /**
+     * Returns the ids of the undos in force that cancel {@code operation}, a purge of every mailbox, but skipped a mailbox
+     * for which no other undo cancels it.
+     */
+    public List<Long> listIncompleteCancellationIds(Operation operation) {
+        return listCancellationIds(operation, false);
+    }
+
+    private List<Long> listCancellationIds(Operation operation, boolean isComplete) {
         String address = operation.hasPurge()
                 ? operation.getPurge().getAddress()
                 : operation.getDeleteMailbox().getAddress();
-        return undos.stream()
+        List<Undo> cancellations = undos.stream()
                 .filter(undo -> undo.getRepair().getCancelledOperationsList().contains(operation.getId()))
                 .filter(undo -> address.isEmpty() ? isInForce(undo) : isInForce(undo, address))
+                .toList();
+        return cancellations.stream()
+                .filter(undo -> isComplete == (!address.isEmpty() || coversSkippedAddresses(cancellations, undo)))
                 .map(Undo::getId)
                 .toList();
+    }
+
+    private boolean coversSkippedAddresses(List<Undo> cancellations, Undo undo) {
+        return getSkippedAddresses(undo).stream()
+                .filter(address -> UndoScopes.contains(undo.getScope(), address))
+                .allMatch(address -> cancellations.stream().anyMatch(cancellation -> isInForce(cancellation, address)));
     }
 
     /** {@code @domain} represents a domain's addresses that no scope lists, and {@code @} all other addresses. */

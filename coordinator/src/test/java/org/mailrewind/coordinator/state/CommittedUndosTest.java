@@ -50,6 +50,23 @@ class CommittedUndosTest {
     }
 
     @Test
+    void globalPurgeIsNotCancelledUntilItsSkippedMailboxesAreRepaired() {
+        undos.set(
+                0, cancellation.toBuilder().addSkippedAddresses("ann@a.example").build());
+        assertThat(listCancellingIds("")).isEmpty();
+        assertThat(listIncompleteIds()).containsExactly(1L);
+
+        addUndo(
+                Repair.newBuilder().addCancelledOperations(1),
+                UndoScope.newBuilder().addAddresses("ann@a.example"));
+        assertThat(listCancellingIds("")).containsExactly(1L, 2L);
+        assertThat(listIncompleteIds()).isEmpty();
+
+        addUndo(Repair.newBuilder().addRevertedUndos(2), UndoScope.newBuilder());
+        assertThat(listCancellingIds("")).isEmpty();
+    }
+
+    @Test
     void repairStaysInForceForAMailboxThatItsRevertSkipped() {
         Undo revert = addUndo(Repair.newBuilder().addRevertedUndos(1), UndoScope.newBuilder());
         undos.set(1, revert.toBuilder().addSkippedAddresses("ann@a.example").build());
@@ -73,6 +90,14 @@ class CommittedUndosTest {
                 .setScope(scope)
                 .build());
         return undos.getLast();
+    }
+
+    private List<Long> listIncompleteIds() {
+        return new CommittedUndos(undos)
+                .listIncompleteCancellationIds(Operation.newBuilder()
+                        .setId(1)
+                        .setPurge(PurgeRequest.getDefaultInstance())
+                        .build());
     }
 
     private List<Long> listCancellingIds(String purgedAddress) {
