@@ -160,7 +160,9 @@ final class Leadership {
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())
                     .setUndoActive(UndoDirectives.isAnyActive(
-                            state, environment.scheduler().getTimeMs()))
+                            state,
+                            tasks.getLastUndoProgressMs(),
+                            environment.scheduler().getTimeMs()))
                     .setUndoRunning(States.findPendingUndo(state)
                             .filter(UndoDirectives::isRunning)
                             .isPresent());

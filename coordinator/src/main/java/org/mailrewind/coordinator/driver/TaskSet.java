@@ -72,6 +72,11 @@ final class TaskSet {
         return latestUndoTask == null ? undo : latestUndoTask.addProgress(undo);
     }
 
+    /** Returns zero if no shard has advanced the latest undo step during this leadership. */
+    long getLastUndoProgressMs() {
+        return latestUndoTask == null ? 0 : latestUndoTask.getLastProgressMs();
+    }
+
     void cancelAll() {
         cancelAllExcept(Set.of());
     }

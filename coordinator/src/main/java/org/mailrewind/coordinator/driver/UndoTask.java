@@ -53,6 +53,11 @@ final class UndoTask implements ShardTask {
     private final BitSet expiredShards = new BitSet();
 
     private final BitSet shardsWithoutTotals = new BitSet();
+
+    /** The highest {@link #countCompletedWork} of each shard, or -1 before its first report. A retry can lower the count. */
+    private final long[] maxWorkCountByShard;
+
+    private long lastProgressMs;
     private String refusal = "";
 
     UndoTask(Undo undo, Environment environment) {
@@ -65,6 +70,8 @@ final class UndoTask implements ShardTask {
                 .build();
         progressByShard = new UndoProgress[shardCount];
         Arrays.fill(progressByShard, UndoProgress.getDefaultInstance());
+        maxWorkCountByShard = new long[shardCount];
+        Arrays.fill(maxWorkCountByShard, -1);
     }
 
     /** Shows the progress of an earlier directive of the same step until each shard answers this one. */
@@ -72,7 +79,13 @@ final class UndoTask implements ShardTask {
         if (previous.undo.getStepStartedMs() == undo.getStepStartedMs()
                 && previous.directive.getStep() == directive.getStep()) {
             Arrays.setAll(progressByShard, shard -> previous.progressByShard[shard]);
+            lastProgressMs = previous.lastProgressMs;
         }
+    }
+
+    /** Returns the time at which a shard last advanced this step, or zero. */
+    long getLastProgressMs() {
+        return lastProgressMs;
     }
 
     @Override
@@ -102,9 +115,23 @@ final class UndoTask implements ShardTask {
             return Next.POLL;
         }
         progressByShard[shard] = progress;
+        recordWorkCount(shard, countCompletedWork(progress));
         shardsWithoutTotals.set(shard, progress.getLacksTotals());
         blockedShards.set(shard, progress.getBlocked());
         return progress.getDone() || progress.getBlocked() ? Next.NOTHING : Next.POLL;
+    }
+
+    /** A first report is only a baseline, so that a change of the coordinator's leader does not count as progress. */
+    private void recordWorkCount(int shard, long workCount) {
+        long maxWorkCount = maxWorkCountByShard[shard];
+        if (maxWorkCount >= 0 && workCount > maxWorkCount) {
+            lastProgressMs = environment.scheduler().getTimeMs();
+        }
+        maxWorkCountByShard[shard] = Math.max(maxWorkCount, workCount);
+    }
+
+    private static long countCompletedWork(UndoProgress progress) {
+        return progress.getMailboxesDone() + progress.getRescan().getScansDone();
     }
 
     @Override

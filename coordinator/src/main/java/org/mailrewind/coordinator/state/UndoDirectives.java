@@ -13,7 +13,7 @@ import org.mailrewind.model.FeatureLevel;
 
 /** Derives what the shards must do from an {@link Undo}. */
 public final class UndoDirectives {
-    /** An idle undo delays no write, and one that is left open must not defer large emails until they bounce. */
+    /** An idle or stalled undo delays no write, and must not defer large emails until they bounce. */
     private static final Duration ACTIVE_DURATION = Duration.ofHours(1);
 
     private UndoDirectives() {}
@@ -34,10 +34,11 @@ public final class UndoDirectives {
         return undo.getStepPending() && !undo.getPaused() && undo.getState() != UndoState.UNDO_STATE_ABORTED;
     }
 
-    /** Returns whether an undo is open, and has started a step within {@link #ACTIVE_DURATION} or is running one. */
-    public static boolean isAnyActive(CoordinatorState state, long nowMs) {
+    /** Returns whether an undo is open, and its step's start, or a running step's {@code lastProgressMs}, is within {@link #ACTIVE_DURATION}. */
+    public static boolean isAnyActive(CoordinatorState state, long lastProgressMs, long nowMs) {
         return States.findOpenUndo(state)
-                .filter(undo -> isRunning(undo) || nowMs - undo.getStepStartedMs() < ACTIVE_DURATION.toMillis())
+                .filter(undo -> nowMs - Math.max(undo.getStepStartedMs(), isRunning(undo) ? lastProgressMs : 0)
+                        < ACTIVE_DURATION.toMillis())
                 .isPresent();
     }
 

@@ -41,6 +41,8 @@ class CoordinatorTest {
 
     private final CompletableFuture<ControlResponse> shardResponse = new CompletableFuture<>();
 
+    private final OffsetScheduler clock = new OffsetScheduler(scheduler);
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rewindPointIsWidenedByTheLargestReportedClockOffset(boolean opensBeforeHeartbeats) {
@@ -72,6 +74,20 @@ class CoordinatorTest {
                 .isTrue();
     }
 
+    @Test
+    void stepWithoutProgressIsInactiveAfterAnHour() {
+        Coordinator coordinator = startLeader();
+        sendHeartbeats(coordinator);
+        openUndo(coordinator).join();
+        NodeReport report =
+                NodeReport.newBuilder().setDescription(NODES.getFirst()).build();
+        assertThat(coordinator.handleHeartbeat(report).join().getUndoActive()).isTrue();
+
+        clock.setOffset(Duration.ofMinutes(61));
+
+        assertThat(coordinator.handleHeartbeat(report).join().getUndoActive()).isFalse();
+    }
+
     private static void sendHeartbeats(Coordinator coordinator) {
         List<Long> offsetsMs = List.of(0L, -700L, 300L);
         for (int index = 0; index < NODES.size(); index++) {
@@ -93,7 +109,7 @@ class CoordinatorTest {
     private Coordinator startLeader() {
         Topology topology = InitialTopology.create(NODES, 1);
         Coordinator coordinator = new Coordinator(new Coordinator.Options(
-                scheduler,
+                clock,
                 (request, _) -> {
                     firstShardRequest.complete(request);
                     return shardResponse;

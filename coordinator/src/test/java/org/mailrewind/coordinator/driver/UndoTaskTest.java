@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -22,6 +23,7 @@ class UndoTaskTest {
     @AutoClose
     private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
 
+    private final OffsetScheduler clock = new OffsetScheduler(scheduler);
     private final CoordinatorState.Builder state = CoordinatorState.newBuilder()
             .setTopology(InitialTopology.create(
                     List.of(NodeDescription.newBuilder()
@@ -35,8 +37,7 @@ class UndoTaskTest {
                     .setSequence(2)
                     .setState(UndoState.UNDO_STATE_COMMITTING)
                     .build(),
-            new Environment(
-                    scheduler, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
+            new Environment(clock, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
 
     @Test
     void lostCommitFinishesWithoutAShardWhoseHistoryHasExpired() {
@@ -63,6 +64,31 @@ class UndoTaskTest {
         task.onResponse(
                 0, ControlResponse.newBuilder().setUndoProgress(progress).build());
         assertThat(task.createResult().getStepEnded().getOmission()).contains("the totals omit shards {0}");
+    }
+
+    @Test
+    void onlyANewMaximumOfCompletedWorkIsProgress() {
+        reportProgress(2, 5);
+        reportProgress(0, 0);
+        reportProgress(2, 5);
+        assertThat(task.getLastProgressMs()).isZero();
+
+        reportProgress(2, 6);
+        long scanTimeMs = task.getLastProgressMs();
+        assertThat(scanTimeMs).isPositive();
+
+        clock.setOffset(Duration.ofHours(2));
+        reportProgress(2, 6);
+        assertThat(task.getLastProgressMs()).isEqualTo(scanTimeMs);
+        reportProgress(3, 6);
+        assertThat(task.getLastProgressMs()).isGreaterThan(scanTimeMs);
+    }
+
+    private void reportProgress(long mailboxCount, long scanCount) {
+        UndoProgress.Builder progress = UndoProgress.newBuilder().setSequence(2).setMailboxesDone(mailboxCount);
+        progress.getRescanBuilder().setScansDone(scanCount);
+        task.onResponse(
+                0, ControlResponse.newBuilder().setUndoProgress(progress).build());
     }
 
     private Next refuseRequest(FailureCode code) {

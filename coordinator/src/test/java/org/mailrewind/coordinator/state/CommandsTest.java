@@ -247,14 +247,14 @@ class CommandsTest {
     @Test
     void openUndoIsActiveUntilItHasBeenIdleForAnHour() {
         long laterMs = timeMs + Duration.ofMinutes(61).toMillis();
-        assertThat(UndoDirectives.isAnyActive(state, timeMs)).isFalse();
+        assertThat(UndoDirectives.isAnyActive(state, 0, timeMs)).isFalse();
         submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
-        assertThat(UndoDirectives.isAnyActive(state, laterMs)).isTrue();
+        assertThat(UndoDirectives.isAnyActive(state, laterMs, laterMs)).isTrue();
 
         endStep();
 
-        assertThat(UndoDirectives.isAnyActive(state, timeMs)).isTrue();
-        assertThat(UndoDirectives.isAnyActive(state, laterMs)).isFalse();
+        assertThat(UndoDirectives.isAnyActive(state, 0, timeMs)).isTrue();
+        assertThat(UndoDirectives.isAnyActive(state, laterMs, laterMs)).isFalse();
     }
 
     @Test
