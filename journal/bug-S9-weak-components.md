@@ -14,8 +14,10 @@
 - **Fix:** from feature level 3, `mailbox create` and a password change store an Argon2id hash of the weak digest, with its algorithm and salt (`WRAPPED`).
 - **Cost:** one Argon2id hash per distinct weak hash, as for a `PLAIN` line. Equal hashes of one file stay equal.
 - **Tests:** `CommandLineTest.weakHashesAreWrappedFromFeatureLevel3`, which failed without the fix, and `PasswordHashesTest`. `weak_hash_stays_until_login.py` exits with 0.
-- **What remains:** hashes that were stored below level 3, or by `POST /mailboxes` (that script with `--api`). Wrapping a request's 10,000 hashes would take a
-  storage node an estimated 6 minutes of processor time. A background task of the leader could wrap both kinds; none was built.
+- **`POST /mailboxes`** stored weak hashes unchanged, and now wraps them with the same function. A batch of distinct ones costs the node as much as a batch of `PLAIN`
+  passwords. `AdminRetryIT.repeatedCreationStoresAWrappedWeakHash` failed without the fix, and the script exits with 0 with `--api`.
+- **What remains:** a hash that was stored below level 3 stays until its first login (`weak_hash_of_earlier_release_stays.py`). A background task of the leader could wrap
+  it; none was built.
 
 ## CVE-2022-3171 grants nothing here
 

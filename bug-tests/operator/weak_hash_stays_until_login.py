@@ -9,11 +9,12 @@ Got: it has only the MD5 hash.
 import argparse
 import contextlib
 import hashlib
+import subprocess
 import sys
 import time
 
 sys.dont_write_bytecode = True
-from local_cluster import PASSWORD, Cluster, SetupError, run_script
+from local_cluster import LAUNCHER, PASSWORD, Cluster, SetupError, run_script, wait_until
 
 ADDRESS = "ann@example.org"
 REHASH_TIMEOUT_SECONDS = 15
@@ -27,8 +28,9 @@ def is_stored(cluster: Cluster, text: str) -> bool:
     return False
 
 
-def check_hash(arguments: argparse.Namespace) -> str | None:
-    with Cluster(arguments.base_port, storage_node_count=1, shard_count=1) as cluster:
+def check_hash(arguments: argparse.Namespace, is_upgraded: bool = False) -> str | None:
+    launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip() if is_upgraded else LAUNCHER
+    with Cluster(arguments.base_port, launcher=launcher, storage_node_count=1, shard_count=1) as cluster:
         digest = hashlib.md5(PASSWORD.encode()).hexdigest()
         field = "{PLAIN-MD5}" + digest
         if arguments.api:
@@ -37,6 +39,14 @@ def check_hash(arguments: argparse.Namespace) -> str | None:
                 raise SetupError(f"POST /mailboxes returned {status}: {body}")
         else:
             cluster.run_json("mailbox", "create", "--passwd-file", cluster.write_file("passwd", f"{ADDRESS}:{field}\n"))
+        if is_upgraded:
+            cluster.launcher = LAUNCHER
+            cluster.run_json("cluster", "restart")
+            wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 3, 90, "feature level 3")
+            # A shard's level rises with a write from a front-end that knows the cluster's.
+            for _ in range(3):
+                time.sleep(1)
+                cluster.deliver_emails(ADDRESS, b"Subject: news\r\n\r\nText\r\n")
         if arguments.control:
             cluster.open_session(ADDRESS).close()
         deadline = time.monotonic() + REHASH_TIMEOUT_SECONDS
@@ -49,4 +59,5 @@ def check_hash(arguments: argparse.Namespace) -> str | None:
         return "storage1 has the unsalted MD5 hash and no Argon2id hash"
 
 
-run_script(check_hash, 27400, lambda parser: parser.add_argument("--api", action="store_true"))
+if __name__ == "__main__":
+    run_script(check_hash, 27400, lambda parser: parser.add_argument("--api", action="store_true"))

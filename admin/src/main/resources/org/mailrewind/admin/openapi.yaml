@@ -116,7 +116,7 @@ paths:
                     required: [address, password]
                     properties:
                       address: {type: string}
-                      password: {type: string, description: "`{SCHEME}value`; `{PLAIN}` is hashed before it is stored"}
+                      password: {type: string, description: "`{SCHEME}value`; `{PLAIN}` and weak hashes are hashed before they are stored"}
                       quota_bytes: {type: integer}
       responses:
         "200": {description: OK, content: {application/json: {schema: {properties: {created: {type: integer}, existing: {type: integer}}}}}}

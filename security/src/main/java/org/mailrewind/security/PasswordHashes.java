@@ -9,8 +9,11 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.Crypt;
@@ -192,6 +195,14 @@ public final class PasswordHashes {
     public static String toStoredHash(String field) {
         validateField(field);
         return isPlaintext(field) ? hashPassword(Field.parse(field).decodeText()) : field;
+    }
+
+    /** Returns a thread-safe {@link #toStoredHash} that also applies {@link #wrapIfWeak}, once per distinct field. */
+    public static UnaryOperator<String> createWrappingHasher() {
+        Map<String, String> wrappedHashes = new ConcurrentHashMap<>();
+        return field -> isWrappable(field)
+                ? wrappedHashes.computeIfAbsent(field, PasswordHashes::wrapIfWeak)
+                : toStoredHash(field);
     }
 
     /**

@@ -38,6 +38,23 @@ class AdminRetryIT {
     }
 
     @Test
+    void repeatedCreationStoresAWrappedWeakHash() throws Exception {
+        String create = """
+                {"mailboxes": [{"address": "weak@example.com", "password": "{PLAIN-MD5}2ab96390c7dbe3439de74d0c9b0b1767"}]}""";
+        send("storage1", "weak", "POST", "mailboxes", create);
+        send("storage2", "weak", "POST", "mailboxes", create);
+
+        // No interface shows a stored hash.
+        ProcessBuilder search = new ProcessBuilder(
+                "grep",
+                "-rqsF",
+                "{WRAPPED}MD5$",
+                CLUSTER.getCommandLine().getCluster().resolve("data").toString());
+        TestCluster.waitUntil(
+                "a node's files have the wrapped hash", () -> search.start().waitFor() == 0);
+    }
+
+    @Test
     void repeatedAliasChangeKeepsTheLaterTarget() throws Exception {
         String firstUser = CLUSTER.createMailbox();
         String secondUser = CLUSTER.createMailbox();

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -175,9 +176,11 @@ public record MailboxRoutes(Backend backend) {
                                 .collect(Collectors.joining(", "))
                         + (accounts.size() > 3 ? ", ..." : ""));
 
+        UnaryOperator<String> hasher =
+                backend.hasReachedLevel3() ? PasswordHashes.createWrappingHasher() : PasswordHashes::toStoredHash;
         Map<Integer, List<Account>> accountsByShard = accounts.values().parallelStream()
                 .map(account -> account.toBuilder()
-                        .setPasswordHash(PasswordHashes.toStoredHash(account.getPasswordHash()))
+                        .setPasswordHash(hasher.apply(account.getPasswordHash()))
                         .build())
                 .collect(Collectors.groupingBy(
                         account -> backend.findShard(account.getAddress()), TreeMap::new, Collectors.toList()));

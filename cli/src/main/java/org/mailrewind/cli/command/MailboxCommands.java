@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -114,10 +113,7 @@ final class MailboxCommands extends BaseCommand {
         if (fields.noneMatch(PasswordHashes::isWrappable) || !client.isUpgradeFinished()) {
             return PasswordHashes::toStoredHash;
         }
-        Map<String, String> wrappedHashes = new ConcurrentHashMap<>();
-        return field -> PasswordHashes.isWrappable(field)
-                ? wrappedHashes.computeIfAbsent(field, PasswordHashes::wrapIfWeak)
-                : PasswordHashes.toStoredHash(field);
+        return PasswordHashes.createWrappingHasher();
     }
 
     /** The cluster checks only one batch at a time, so it would refuse a later batch after creating the earlier ones. */
