@@ -34,6 +34,9 @@ These further runs used the script's cluster and command, at the given size. Oth
 | 1 MB | 141 | 72% | 471 |
 | 1 MB | 126 | 66% | 141 |
 | 1 MB | 93 | 83% | 93 |
+| 1 MB | 42 | 95% | 99 |
+| 1 MB | 44 | 87% | 82 |
+| 1 MB | 40 | 105% | 98 |
 | 8 KB | 89 | 103% | 236 |
 
 ## S9
