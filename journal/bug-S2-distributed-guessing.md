@@ -20,11 +20,27 @@
 - **Cost:** while a password is being guessed, a user who has it gets `NO [UNAVAILABLE]` from a new address.
 - **Test:** `LoginVerifierTest.onePasswordOnManyLoginsThrottlesOnlyNewClientsWithThatPassword`, which failed without the fix. `one_guess_on_many_logins.py` exits with 0.
 
-## What remains
+## Each front-end counted by itself
 
-- **Another password for each login** is only hashed last (`distinct_guesses_on_many_logins.py`). Such a guess shares only its client address with the earlier ones,
-  and so does a real user's first login through the same webmail server, NAT gateway or load balancer. A rule that refuses the one refuses the other. So every
-  throttle of this pattern lets anyone behind that address lock out its other users, and all of them after a front-end's restart.
-- **Each front-end counts by itself,** which multiplies the rate by their number (`frontends_throttle_separately.py`). No fix was built. Front-ends have no internal
-  listener, so a shared count needs a new request to a storage node before and after each hash. Dividing the limits by the number of front-ends would
-  throttle a user's first typing error in a large cluster.
+- **Symptom:** a password that one front-end had throttled got 30 more guesses on the next.
+- **Fix:** after a failure, the front-end charges each of its buckets in the memory of a shard's leader too (`LoginBuckets`), and adopts that count. Clients that have
+  logged in keep only their local bucket.
+- **Rejected:** asking before each hash would add a request to every login, and send storage nodes a fast digest of right passwords.
+- **Cost:** up to three requests per failure, whose reply waits for them for at most 500 ms. A storage node sees 20 bits of a wrong password's SHA-256. A front-end
+  still checks the attempts that it has begun before its first failure. A leader keeps 4,096 buckets, and a new leader starts without them.
+- **Tests:** `ConnectionTest.failedLoginAdoptsTheFailuresOfOtherFrontends`, which failed without the report. `frontends_throttle_separately.py` exits with 0.
+
+## Another password for each login is not fixed
+
+Such guesses are only hashed last (`distinct_guesses_on_many_logins.py`). They share only their client address, and so does a real user's first login through the
+same webmail server, NAT gateway or load balancer.
+
+A prototype gave each address a bucket of 100 failures, and exempted addresses with a successful login. In a unit test with a simulated clock:
+
+| Case | Result |
+| --- | --- |
+| 300 guesses | 100 were checked |
+| A user at that address, while one guess arrived every 2 s, just before hers | None of her 20 logins succeeded |
+| 300 guesses after a login to the guesser's own account | All were checked |
+
+So it locked users out and did not stop a guesser with one account. It was dropped.

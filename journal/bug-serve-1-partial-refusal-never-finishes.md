@@ -1,6 +1,7 @@
 # serve-1: over SMTP, a partly refused email got no reply on its retries
 
-- **Found by:** an independent tester (a model), area clients, as two leads.
+- **Found by:** an independent tester (a model), area clients, as two leads. Another showed the header limit's case as mail-1, whose
+  `header_limit_for_one_recipient_never_ends_retries.py` exits with 0.
 - **Symptom:** one recipient stored an email and another refused it after the data. The retry also ended without a reply, if the cause was the header limit
   (a long `+tag` makes one copy's trace fields longer) or if it reached another front-end. A sender then returns an email that was delivered. After a retry
   elsewhere, the first front-end went on refusing the recipient at `RCPT`.

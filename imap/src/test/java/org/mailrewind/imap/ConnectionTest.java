@@ -3,6 +3,7 @@ package org.mailrewind.imap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -25,6 +26,7 @@ import org.mailrewind.security.Identity;
 import org.mailrewind.security.IpNetwork;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;
+import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.security.TlsMode;
 
@@ -69,6 +71,27 @@ class ConnectionTest {
         }
         assertThat(PasswordHashes.verifyPassword(TestServer.PASSWORD, SERVER.readPasswordHash(address)))
                 .isTrue();
+    }
+
+    @Test
+    void failedLoginAdoptsTheFailuresOfOtherFrontends() throws Exception {
+        String bucketName = DigestUtils.sha256Hex("sprayed").substring(0, 5);
+        try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry());
+                Listener frontend = SERVER.bindFrontend(verifier);
+                TestClient client = new TestClient(frontend.getLocalAddress())) {
+            SERVER.chargeLoginBucket(bucketName, Duration.ofMinutes(2));
+
+            // A front-end waits at most 500 ms per failure for the shard. By itself it would allow 30 failures.
+            int failureCount = 0;
+            while (client.exchange("LOGIN missing" + failureCount + "@example.com sprayed")
+                    .getLast()
+                    .startsWith("t NO [AUTHENTICATIONFAILED]")) {
+                failureCount++;
+                assertThat(failureCount).isLessThan(30);
+            }
+            assertThat(failureCount).isPositive();
+            client.run("LOGIN " + address + " " + TestServer.PASSWORD);
+        }
     }
 
     @Test

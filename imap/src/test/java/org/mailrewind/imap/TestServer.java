@@ -29,6 +29,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
+import org.mailrewind.imap.session.Login;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
@@ -96,6 +97,20 @@ final class TestServer implements AutoCloseable {
                 listenerOptions,
                 new ImapServer(new InterceptingClient(), loginVerifier, options, registry, sectionExpiryInterval),
                 registry);
+    }
+
+    /** Binds a further front-end, which shares only the shards with the others. */
+    Listener bindFrontend(LoginVerifier verifier) throws IOException {
+        return Listener.bind(
+                eventLoops,
+                ListenerOptions.onLoopback("imap", 0),
+                new ImapServer(new InterceptingClient(), verifier, getOptions(), registry, Duration.ofHours(1)),
+                registry);
+    }
+
+    /** Charges a cluster-wide login bucket as another front-end would, and returns its refill time. */
+    Duration chargeLoginBucket(String name, Duration cost) {
+        return Login.chargeBucket(shards, name, cost).join();
     }
 
     TestClient connect() throws IOException {

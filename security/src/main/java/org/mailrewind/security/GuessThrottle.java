@@ -3,8 +3,11 @@ package org.mailrewind.security;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Limits the rate of wrong passwords for a login, and of logins for a wrong password. Not thread-safe.
@@ -24,6 +27,9 @@ final class GuessThrottle {
 
     private static final int MAX_ENTRY_COUNT = 500_000;
     private static final int MAX_FAILED_CLIENT_COUNT = 100_000;
+
+    /** In hexadecimal digits. A whole digest would give a storage node a mistyped password to crack. */
+    private static final int PASSWORD_NAME_LENGTH = 5;
 
     record Attempter(IpNetwork client, String login) {}
 
@@ -101,6 +107,27 @@ final class GuessThrottle {
         knownClients.put(attempter, true);
         failureCounts.invalidate(attempter);
         chargedBuckets.forEach(bucket -> addNanos(bucket, -FAILURE_INTERVAL.toNanos()));
+    }
+
+    /** Returns the cluster-wide name of each bucket that a failure has charged. A known client has none. */
+    Map<Bucket, String> nameClusterBuckets(
+            Attempter attempter, List<Bucket> chargedBuckets, String password, String passwordDigest) {
+        Map<Bucket, String> names = new HashMap<>();
+        if (!isKnown(attempter)) {
+            for (Bucket bucket : chargedBuckets) {
+                String scope = bucket.key() instanceof SharedKey shared
+                        ? String.valueOf(shared.isForNewClients())
+                        : attempter.client().toString();
+                names.put(bucket, DigestUtils.sha256Hex(scope + " " + attempter.login()));
+            }
+            String passwordName = DigestUtils.sha256Hex(password).substring(0, PASSWORD_NAME_LENGTH);
+            listPasswordBuckets(attempter, passwordDigest).forEach(bucket -> names.put(bucket, passwordName));
+        }
+        return names;
+    }
+
+    void adoptRefillTime(Bucket bucket, Duration refillTime) {
+        addNanos(bucket, Math.max(0, refillTime.toNanos() - getRemainingNanos(bucket)));
     }
 
     private void addNanos(Bucket bucket, long deltaNanos) {

@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -44,6 +45,13 @@ public final class LoginVerifier implements AutoCloseable {
         THROTTLED
     }
 
+    /** The token buckets that all front-ends share. */
+    public interface ClusterBuckets {
+        /** Adds {@code cost} to the time until the bucket {@code name} is full again, and returns that time. */
+        CompletableFuture<Duration> chargeBucket(String name, Duration cost);
+    }
+
+    private static final Duration REPORT_TIMEOUT = Duration.ofMillis(500);
     private static final Logger LOG = LoggerFactory.getLogger(LoginVerifier.class);
     private static final Duration MAX_DELAY = Duration.ofSeconds(6);
     private static final int MAX_PASSWORD_CHARS = 1024;
@@ -98,6 +106,13 @@ public final class LoginVerifier implements AutoCloseable {
                 Thread.ofPlatform().name("login-verifier-", 0).daemon().factory());
     }
 
+    /** Verifies a login with this front-end's limits alone. */
+    public CompletableFuture<Result> verifyLogin(
+            String login, String password, @Nullable String storedHash, InetAddress clientAddress) {
+        return verifyLogin(
+                login, password, storedHash, clientAddress, (_, _) -> CompletableFuture.completedFuture(Duration.ZERO));
+    }
+
     /**
      * Checks {@code password} without blocking. The future completes on an arbitrary thread.
      *
@@ -105,11 +120,15 @@ public final class LoginVerifier implements AutoCloseable {
      * @param storedHash null if the mailbox does not exist
      */
     public CompletableFuture<Result> verifyLogin(
-            String login, String password, @Nullable String storedHash, InetAddress clientAddress) {
+            String login,
+            String password,
+            @Nullable String storedHash,
+            InetAddress clientAddress,
+            ClusterBuckets cluster) {
         Attempter attempter = new Attempter(IpNetwork.ofClient(clientAddress), login);
         CompletableFuture<Result> result = password.length() > MAX_PASSWORD_CHARS
                 ? CompletableFuture.completedFuture(Result.REJECTED)
-                : scheduleAttempt(attempter, password, storedHash);
+                : scheduleAttempt(attempter, password, storedHash, cluster);
         return result.thenApply(outcome -> {
             registry.counter("mailrewind.logins", "result", outcome.name().toLowerCase(Locale.ROOT))
                     .increment();
@@ -150,33 +169,43 @@ public final class LoginVerifier implements AutoCloseable {
     }
 
     /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
-    private synchronized CompletableFuture<Result> scheduleAttempt(
-            Attempter attempter, String password, @Nullable String storedHash) {
-        List<Bucket> buckets = throttle.listBuckets(attempter);
-        long delayNanos = throttle.computeDelayNanos(buckets);
+    private CompletableFuture<Result> scheduleAttempt(
+            Attempter attempter, String password, @Nullable String storedHash, ClusterBuckets cluster) {
         String passwordDigest = computeCacheKey("password", password);
-        if (delayNanos > MAX_DELAY.toNanos() || throttle.isPasswordThrottled(attempter, passwordDigest)) {
-            return CompletableFuture.completedFuture(Result.THROTTLED);
-        }
-        // If missing mailboxes shared a cache entry, they would answer faster than existing ones.
-        String scope = storedHash == null ? "\0" + attempter.login() : storedHash;
-        String key = computeCacheKey(scope, password);
-        CompletableFuture<Boolean> verified = results.getIfPresent(key);
-        // A repeated password, such as parallel logins of one client, is free unless it is known to be wrong.
-        boolean charged = verified == null || !verified.getNow(true);
-        if (verified == null) {
-            AtomicInteger penalty = penalties.get(attempter.client(), _ -> new AtomicInteger());
-            if (executor.getQueue().size() >= MAX_QUEUED_HASHES * (penalty.get() == 0 ? 2 : 1)) {
+        long delayNanos;
+        List<Bucket> chargedBuckets;
+        CompletableFuture<Result> localResult;
+        synchronized (this) {
+            List<Bucket> buckets = throttle.listBuckets(attempter);
+            delayNanos = throttle.computeDelayNanos(buckets);
+            if (delayNanos > MAX_DELAY.toNanos() || throttle.isPasswordThrottled(attempter, passwordDigest)) {
                 return CompletableFuture.completedFuture(Result.THROTTLED);
             }
-            verified = submitHash(penalty, password, storedHash == null ? decoyHash : storedHash);
-            results.put(key, verified);
+            // If missing mailboxes shared a cache entry, they would answer faster than existing ones.
+            String scope = storedHash == null ? "\0" + attempter.login() : storedHash;
+            String key = computeCacheKey(scope, password);
+            CompletableFuture<Boolean> verified = results.getIfPresent(key);
+            // A repeated password, such as parallel logins of one client, is free unless it is known to be wrong.
+            boolean charged = verified == null || !verified.getNow(true);
+            if (verified == null) {
+                AtomicInteger penalty = penalties.get(attempter.client(), _ -> new AtomicInteger());
+                if (executor.getQueue().size() >= MAX_QUEUED_HASHES * (penalty.get() == 0 ? 2 : 1)) {
+                    return CompletableFuture.completedFuture(Result.THROTTLED);
+                }
+                verified = submitHash(penalty, password, storedHash == null ? decoyHash : storedHash);
+                results.put(key, verified);
+            }
+            if (charged) {
+                throttle.chargeAttempt(attempter, buckets);
+            }
+            chargedBuckets = charged ? buckets : List.of();
+            localResult =
+                    verified.thenApply(accepted -> finishAttempt(attempter, passwordDigest, chargedBuckets, accepted));
         }
-        if (charged) {
-            throttle.chargeAttempt(attempter, buckets);
-        }
-        CompletableFuture<Result> result = verified.thenApply(
-                accepted -> finishAttempt(attempter, passwordDigest, charged ? buckets : List.of(), accepted));
+        // The call of cluster must not hold this lock, which its completion takes.
+        CompletableFuture<Result> result = localResult.thenCompose(outcome -> outcome == Result.REJECTED
+                ? reportFailure(nameClusterBuckets(attempter, chargedBuckets, password, passwordDigest), cluster)
+                : CompletableFuture.completedFuture(outcome));
         return delayNanos <= 0
                 ? result
                 : result.thenApplyAsync(
@@ -195,6 +224,25 @@ public final class LoginVerifier implements AutoCloseable {
         }
         throttle.recordSuccess(attempter, chargedBuckets);
         return Result.ACCEPTED;
+    }
+
+    private synchronized Map<Bucket, String> nameClusterBuckets(
+            Attempter attempter, List<Bucket> chargedBuckets, String password, String passwordDigest) {
+        return throttle.nameClusterBuckets(attempter, chargedBuckets, password, passwordDigest);
+    }
+
+    /** Each local bucket adopts the cluster's count. Without an answer, it keeps its own. */
+    private CompletableFuture<Result> reportFailure(Map<Bucket, String> namesByBucket, ClusterBuckets cluster) {
+        return CompletableFuture.allOf(namesByBucket.entrySet().stream()
+                        .map(entry -> cluster.chargeBucket(entry.getValue(), GuessThrottle.FAILURE_INTERVAL)
+                                .thenAccept(refillTime -> adoptRefillTime(entry.getKey(), refillTime)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> Result.REJECTED)
+                .completeOnTimeout(Result.REJECTED, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized void adoptRefillTime(Bucket bucket, Duration refillTime) {
+        throttle.adoptRefillTime(bucket, refillTime);
     }
 
     private String computeCacheKey(String scope, String password) {

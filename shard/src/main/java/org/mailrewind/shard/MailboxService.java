@@ -34,6 +34,7 @@ final class MailboxService {
     private final WorkerPool pool;
     private final EmailIntake emailIntake;
     private final WriteLimiter writeLimiter;
+    private final LoginBuckets loginBuckets = new LoginBuckets();
     private final RecipientDeferrals recipientDeferrals = new RecipientDeferrals();
 
     MailboxService(ShardReplica replica, NodeResources resources) {
@@ -53,6 +54,14 @@ final class MailboxService {
                     recipientDeferrals.applyCheck(request.getCheckRecipient());
                     return MailboxQueries.answer(view, id, request);
                 });
+            case CHARGE_LOGIN_BUCKET ->
+                readConfirmed(
+                        id,
+                        RequestDeadline.of(request),
+                        _ -> MailboxResponse.newBuilder()
+                                .setRefillMs(loginBuckets.chargeBucket(
+                                        id, request.getChargeLoginBucket().getCostMs()))
+                                .build());
             case WATCH -> watch(id, request);
             case FETCH_MESSAGES -> fetch(id, request);
             case DELIVER -> {

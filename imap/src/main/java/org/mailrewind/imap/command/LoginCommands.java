@@ -91,7 +91,8 @@ final class LoginCommands {
                         address.getComparisonKey(),
                         password,
                         credentials.findPasswordHash(),
-                        session.getTransport().getClientAddress()));
+                        session.getTransport().getClientAddress(),
+                        (name, cost) -> Login.chargeBucket(services.client(), name, cost)));
         return switch (result) {
             case ACCEPTED -> {
                 session.authenticate(credentials);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.ChargeLoginBucket;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -31,6 +32,7 @@ public final class Login {
     private final MailboxClient client;
     private final String address;
     private final String passwordHash;
+    private final long epochAtLogin;
     /** Zero until the shard has reached the feature level RELEASE_0_2. */
     private volatile long epoch;
 
@@ -43,7 +45,8 @@ public final class Login {
         this.client = client;
         this.address = address;
         this.passwordHash = account.getPasswordHash();
-        this.epoch = account.getLoginEpoch();
+        this.epochAtLogin = account.getLoginEpoch();
+        this.epoch = epochAtLogin;
     }
 
     /** Reads the present credentials of the first spelling of {@code address} that has any. */
@@ -55,6 +58,18 @@ public final class Login {
             }
         }
         return new Login(client, address.value(), Account.getDefaultInstance());
+    }
+
+    /** Implements {@link LoginVerifier.ClusterBuckets}. The bucket's name selects its shard. */
+    public static CompletableFuture<Duration> chargeBucket(MailboxClient client, String name, Duration cost) {
+        if (!client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return CompletableFuture.completedFuture(Duration.ZERO);
+        }
+        return client.call(MailboxRequest.newBuilder()
+                        .setAddress(name + "@login-buckets.invalid")
+                        .setChargeLoginBucket(ChargeLoginBucket.newBuilder().setCostMs((int) cost.toMillis()))
+                        .build())
+                .thenApply(response -> Duration.ofMillis(response.getRefillMs()));
     }
 
     public static ImapException createRevokedError() {
@@ -87,6 +102,10 @@ public final class Login {
 
     String getAddress() {
         return address;
+    }
+
+    long getEpochAtLogin() {
+        return epochAtLogin;
     }
 
     long getEpoch() {

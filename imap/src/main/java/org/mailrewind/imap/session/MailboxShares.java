@@ -13,9 +13,16 @@ public final class MailboxShares {
     private record Share(int sessionCount, Semaphore searchPermits) {}
 
     /** Sessions with an earlier password count apart, so that they cannot lock the owner out. */
-    private record Key(String address, @Nullable String passwordHash) {
+    private record Key(String address, long epoch, @Nullable String passwordHash) {
+        /** A rehash changes the hash, so that stands for the password only in a session without an epoch. */
         static Key of(Login login) {
-            return new Key(login.getAddress(), login.findPasswordHash());
+            return login.getEpochAtLogin() == 0
+                    ? ofHash(login)
+                    : new Key(login.getAddress(), login.getEpochAtLogin(), null);
+        }
+
+        static Key ofHash(Login login) {
+            return new Key(login.getAddress(), 0, login.findPasswordHash());
         }
     }
 
@@ -28,12 +35,14 @@ public final class MailboxShares {
 
     /** Counts a session and returns its mailbox's search permits, or throws NO. */
     Semaphore addSession(Login login) {
+        Share epochlessShare = login.getEpochAtLogin() == 0 ? null : sharesByKey.get(Key.ofHash(login));
+        int availableCount = maxSessionCount - (epochlessShare == null ? 0 : epochlessShare.sessionCount());
         return sharesByKey
-                .compute(Key.of(login), (_, share) -> {
-                    if (share == null) {
-                        return new Share(1, new Semaphore(MAX_CONCURRENT_SEARCH_COUNT, true));
-                    }
-                    if (share.sessionCount() >= maxSessionCount) {
+                .compute(Key.of(login), (_, existing) -> {
+                    Share share = existing == null
+                            ? new Share(0, new Semaphore(MAX_CONCURRENT_SEARCH_COUNT, true))
+                            : existing;
+                    if (share.sessionCount() >= availableCount) {
                         throw ImapException.no("[LIMIT] The mailbox has " + maxSessionCount
                                 + " open sessions; close one and try again");
                     }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,23 @@ class LoginTest {
                 assertThatThrownBy(weakLogin::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,rehashed", "0,old"})
+    void sessionsShareALimitUntilThePasswordChanges(long firstEpoch, String laterHash) {
+        Supplier<Login> readLogin = () -> Login.readCurrent(
+                _ -> CompletableFuture.completedFuture(
+                        MailboxResponse.newBuilder().setAccount(account).build()),
+                new Address(account.getAddress()));
+        MailboxShares shares = new MailboxShares(1);
+        account.setLoginEpoch(firstEpoch);
+        shares.addSession(readLogin.get());
+
+        account.setLoginEpoch(1).setPasswordHash(laterHash);
+        assertThatThrownBy(() -> shares.addSession(readLogin.get())).hasMessageContaining("[LIMIT]");
+        account.setLoginEpoch(2).setPasswordHash("new");
+        assertThat(shares.addSession(readLogin.get())).isNotNull();
     }
 
     @Test
