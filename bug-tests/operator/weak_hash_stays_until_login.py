@@ -33,7 +33,7 @@ def check_hash(arguments: argparse.Namespace, is_upgraded: bool = False) -> str 
     with Cluster(arguments.base_port, launcher=launcher, storage_node_count=1, shard_count=1) as cluster:
         digest = hashlib.md5(PASSWORD.encode()).hexdigest()
         field = "{PLAIN-MD5}" + digest
-        if arguments.api:
+        if not is_upgraded and arguments.api:
             status, body = cluster.send_request("POST", "/mailboxes", {"mailboxes": [{"address": ADDRESS, "password": field}]})
             if status != 200:
                 raise SetupError(f"POST /mailboxes returned {status}: {body}")
