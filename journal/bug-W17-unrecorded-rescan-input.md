@@ -2,22 +2,28 @@
 
 **Found by** the developers. The sender's local part was a lead of an independent tester (a model), area clients.
 
-With an unchanged rspamd, a rescan moved mail in three cases. Each email now keeps its verdict, and the undo counts it as not rescanned.
+With an unchanged rspamd, a rescan moved mail in three cases. Where the header shows the gap, the email now keeps its verdict, and the undo counts it as not rescanned.
 
 | Missing input | Fix | Test in `RescannerTest` |
 | --- | --- | --- |
-| A Bcc recipient whose settings disabled a rule | Mail of a Postfix or Exim transaction with several recipients never becomes spam | `emailBecomesSpamOnlyIfTheMtaRecordedItsRecipient` |
-| An upstream `X-Spam` that rspamd scored and replaced | If spam would become ham, a second scan with that field tests whether it explains the first | `spamStaysIfARemovedUpstreamFlagExplainsTheFirstScan` |
+| A Bcc recipient whose settings disabled a rule | Mail of a Postfix or Exim transaction with several recipients, of which only one is known, does not become spam | `emailWithAnUnknownRecipientDoesNotBecomeSpam` |
+| An upstream `X-Spam` that rspamd scored and replaced | If spam would become ham and a recorded symbol has disappeared, a second scan with that field tests whether it explains the first | `spamStaysIfARemovedUpstreamFlagExplainsTheFirstScan` |
 | The sender's local part before Postfix's `sender_canonical_maps` | `checkSender` compares it too, less the tag, quotes and dots | `localPartThatTheMtaRewroteRejectsTheReply` |
 
-These tests, both scenarios of `rescan_lacks_unrecorded_input.py`, and `rescan_posts_other_local_part.py` failed without the fix and pass with it.
+The cases of these tests, the scenario `blind-copy` of `rescan_lacks_unrecorded_input.py`, and `rescan_posts_other_local_part.py` failed without the fix and pass with it.
 
-**Rejected:** an earlier rule kept the verdict only if a recipient was certainly unknown and no symbol was new. A disabled rule looks like a new one, and
-two known recipients do not exclude a third.
+**Cost.** A rescan does not catch spam that had several recipients if neither the shard nor `To` and `Cc` name a second. An email that leaves Junk takes a second scan
+if one of its symbols has disappeared.
 
-**Cost.** A rescan no longer catches spam that had several recipients. Without extended fields, it returns an email from Junk only if that would be ham even
-with an upstream flag, which rspamd scores with 5 points by default. An email that leaves Junk takes a second scan if one of its symbols has disappeared or it has
-no extended fields. The emails of `RescanTest`, which counts requests, therefore have an `X-Spamd-Result` now.
+## Two wider rules were built and undone
+
+Both passed their tests, and were worse than the bug.
+
+- **An upstream `X-Spam` without extended fields** (scenario `upstream-field`). The milter replaces the field with its own and records no symbol. So the stored bytes
+  and today's reply equal those of an email that a faulty rule marked. The wider rule kept the verdict whenever the email was spam with the field. rspamd gives that
+  5 points by default, so a corrected rescan would return almost nothing without extended fields, which is rspamd's default.
+- **A Bcc recipient besides two known ones** (`rescan_lacks_third_recipient.py`). `Received` shows only that there were several, and a disabled rule looks like a
+  new one. The wider rule let no mail with several recipients become spam, which defeated a plain rescan of spam to two local users.
 
 ## Bayes training is not fixed
 

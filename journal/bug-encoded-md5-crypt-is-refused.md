@@ -9,3 +9,5 @@
 **Fix.** An encoded value that is longer than an MD5 digest is MD5-crypt.
 
 **Test.** The `MD5.HEX` case of `PasswordHashesTest.verifiesDovecotHashes` failed without the fix.
+
+Its id is mail-3, and its script is `encoded_md5_crypt_hash_is_refused.py`.

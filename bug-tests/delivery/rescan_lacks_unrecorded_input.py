@@ -28,10 +28,11 @@ SCENARIOS = {
 }
 
 
-def find_violation(options):
+def find_violation(options, has_visible_recipient=False):
     settings, further_recipients, upstream_fields, folder = SCENARIOS[options.scenario]
+    visible_recipients = [MAILBOX] + ["dave@example.net"] * has_visible_recipient
     content = (
-        f"{upstream_fields}From: Carol <carol@example.org>\r\nTo: {MAILBOX}\r\nSubject: Lottery\r\n"
+        f"{upstream_fields}From: Carol <carol@example.org>\r\nTo: {', '.join(visible_recipients)}\r\nSubject: Lottery\r\n"
         f"Date: {email.utils.formatdate()}\r\nMessage-ID: <lottery@example.org>\r\n\r\nYou have won.\r\n"
     ).encode()
     with Cluster(options.base_port, *Relay.get_cluster_options(options.base_port)) as cluster:
@@ -41,7 +42,7 @@ def find_violation(options):
         relay = Relay(cluster, "relay_domains = example.net\nrelay_transport = discard", settings)
         relay.adds_extended_fields = not upstream_fields
         with relay:
-            recipients = [MAILBOX, *further_recipients]
+            recipients = [*visible_recipients, *further_recipients]
             relay.send_email("carol@example.org", recipients, content, "ADDR=192.0.2.7 NAME=mx.example.org", "mx.example.org")
             counts = wait_until(lambda: cluster.count_messages_by_status(MAILBOX), 30, "the delivery")
             require_equal(counts, {folder: 1}, "messages before the undo")

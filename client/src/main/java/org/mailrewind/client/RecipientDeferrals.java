@@ -44,6 +44,10 @@ public final class RecipientDeferrals {
         }
     }
 
+    public synchronized void clearDeferrals() {
+        deferrals.clear();
+    }
+
     private void addDeferral(ByteString key, ByteString fingerprint, FailureCode code) {
         // A parsed field can share the buffer of its request.
         deferrals.putLast(

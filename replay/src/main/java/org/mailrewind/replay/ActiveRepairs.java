@@ -168,7 +168,8 @@ final class ActiveRepairs {
         return findFiltering(position, lastVersion2Undo);
     }
 
-    private @Nullable Repair findFiltering(long position, long lastUndo) {
+    @Nullable
+    Repair findFiltering(long position, long lastUndo) {
         for (int index = 0; index < latestFirst.size(); index++) {
             BoundedRepair bounded = latestFirst.get(index);
             if (bounded.repair().undo() <= lastUndo

@@ -23,6 +23,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
@@ -220,15 +221,21 @@ public final class MailboxReplay {
         boolean isFilteredNow = false;
         if (!isRepeat || discards.isRepairedDiscarded(emailId.value())) {
             long filterUndo = filtering == null ? 0 : filtering.undo();
-            RescannedVerdict rescanned = findRescannedVerdict(delivery, filterUndo);
-            if (rescanned != null) {
-                verdict = rescanned.verdict();
-            } else if (filtering != null) {
-                verdict = filter.evaluate(filterUndo, delivery, folderExists);
-            } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
-                verdict = filter.evaluateRecorded(delivery, folderExists);
-            } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned() || filter.hasDiscardedOriginal())) {
-                verdict = filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, repairs::isReverted);
+            RescannedVerdict rescanned = null;
+            try {
+                rescanned = findRescannedVerdict(delivery, filterUndo, Long.MAX_VALUE);
+                if (rescanned != null) {
+                    verdict = rescanned.verdict();
+                } else if (filtering != null) {
+                    verdict = filter.evaluate(filterUndo, delivery, folderExists);
+                } else if (repairs.hasVersion3(repairs.findRescanning(position, Long.MAX_VALUE))) {
+                    verdict = filter.evaluateRecorded(delivery, folderExists);
+                } else if (isVersion3 && (hasReplayedCutover || !layout.isAligned() || filter.hasDiscardedOriginal())) {
+                    verdict = filter.evaluateIfInputsDiffer(
+                            delivery, folderExists, liveFolderExists, repairs::isReverted);
+                }
+            } catch (UnfilterableEmailException _) {
+                verdict = findEarlierVerdict(delivery, Long.MAX_VALUE);
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
             if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
@@ -276,8 +283,41 @@ public final class MailboxReplay {
                 .collect(Collectors.toSet());
     }
 
-    private @Nullable RescannedVerdict findRescannedVerdict(DeliveryOutline delivery, long filterUndo) {
-        Repair rescanning = repairs.findRescanning(delivery.getPosition(), Long.MAX_VALUE);
+    /**
+     * Returns the verdict without the latest repair before {@code endUndo} that covers the delivery. A discard becomes INBOX,
+     * because that repair may have been meant to restore the email.
+     */
+    private Verdict findEarlierVerdict(DeliveryOutline delivery, long endUndo) {
+        long position = delivery.getPosition();
+        long omittedUndo = Math.max(
+                getUndo(repairs.findFiltering(position, endUndo - 1)),
+                getUndo(repairs.findRescanning(position, endUndo)));
+        if (omittedUndo == 0) {
+            return delivery.getVerdict();
+        }
+        long filterUndo = getUndo(repairs.findFiltering(position, omittedUndo - 1));
+        Verdict verdict;
+        try {
+            RescannedVerdict rescanned = findRescannedVerdict(delivery, filterUndo, omittedUndo);
+            verdict = rescanned != null
+                    ? rescanned.verdict()
+                    : filterUndo != 0 ? filter.evaluate(filterUndo, delivery, folderExists) : delivery.getVerdict();
+        } catch (UnfilterableEmailException _) {
+            verdict = findEarlierVerdict(delivery, omittedUndo);
+        }
+        return verdict.getTargetsCount() > 0
+                ? verdict
+                : Verdict.newBuilder()
+                        .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
+                        .build();
+    }
+
+    private static long getUndo(@Nullable Repair repair) {
+        return repair == null ? 0 : repair.undo();
+    }
+
+    private @Nullable RescannedVerdict findRescannedVerdict(DeliveryOutline delivery, long filterUndo, long endUndo) {
+        Repair rescanning = repairs.findRescanning(delivery.getPosition(), endUndo);
         while (rescanning != null) {
             Verdict verdict = rescanFilter.evaluate(rescanning.undo(), filterUndo, delivery, folderExists);
             if (verdict != null) {

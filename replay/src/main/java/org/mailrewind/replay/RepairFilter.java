@@ -11,7 +11,7 @@ import org.mailrewind.model.proto.Verdict;
 public interface RepairFilter {
     /**
      * Returns the verdict of the filter of undo {@code undo}. Equal arguments must give equal verdicts, on every node
-     * and in every later undo. An exception fails the mailbox's replay.
+     * and in every later undo. An exception other than {@link UnfilterableEmailException} fails the mailbox's replay.
      *
      * @param folderExists answers for the repaired timeline at the time of the delivery
      */

@@ -44,6 +44,11 @@ final class MailboxService {
         this.writeLimiter = new WriteLimiter(pool);
     }
 
+    /** Another leader may have ended the deferrals of this replica's earlier term. */
+    void onLeaderStart() {
+        recipientDeferrals.clearDeferrals();
+    }
+
     CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
         return switch (request.getOperationCase()) {

@@ -368,6 +368,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
 
         @Override
         public void onLeaderStart(ShardWriter state, long term) {
+            mailboxService.onLeaderStart();
             adoptFeatureLevel(state.getFeatureLevel());
             updateFilter(state);
             watches.open();

@@ -3,8 +3,10 @@ package org.mailrewind.shard.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.proto.ControlRequest;
@@ -60,6 +62,19 @@ class LargeHeaderReplayTest extends UndoFixture {
                 .containsExactlyInAnyOrder("INBOX", "Junk");
         runUndo(createFilterRepair(repairedSource));
         assertThat(listMessages()).containsExactly("INBOX: discarded", "Junk: spam");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keep;,INBOX", "discard;,INBOX", "fileinto \"Junk\";,Junk"})
+    void testedFieldsAboveTheLimitKeepTheVerdictOfAnEarlierRepair(String earlierSource, String expectedFolder) {
+        activateFilter("fileinto \"Trash\";");
+        uploadEmail("padded", createPadding("Cc", 600_000) + "\r\nText\r\n");
+        runUndo(createFilterRepair(earlierSource));
+
+        for (String name : List.of("ann", "bob")) {
+            runUndo(createFilterRepair("if header :is \"Cc\" \"" + name + "\" { discard; }"));
+            assertThat(listMessages()).containsExactly(expectedFolder + ": padded");
+        }
     }
 
     @Test

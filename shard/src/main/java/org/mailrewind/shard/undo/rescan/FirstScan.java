@@ -35,8 +35,9 @@ record FirstScan(
     private static final Pattern RSPAMD_NAME = Pattern.compile("X-(Spamd|Rspamd)-.*", Pattern.CASE_INSENSITIVE);
     private static final Pattern SCORE = Pattern.compile("\\[" + NUMBER + "\\s");
     private static final Pattern SYMBOL = Pattern.compile(";\\s*(\\w+)\\(" + NUMBER + "\\)");
-    private static final Pattern SENDER = Pattern.compile(
-            ";\\s*FROM_NEQ_ENVFROM\\([\\d.-]+\\)\\[[^\\]]{0,600},\\s{0,20}([^,\\]]{0,300}@[\\w.-]{1,255})]");
+    private static final Pattern SENDER =
+            Pattern.compile(";\\s*FROM_NEQ_ENVFROM\\([\\d.-]+\\)\\[(?:[^\\]@]{0,300}@)?[^,\\]@]{0,300},"
+                    + "\\s{0,20}([^\\]]{0,300}@[\\w.-]{1,255})]");
     private static final Pattern RSPAMD_STATUS = Pattern.compile("(?:Yes|No),\\s+score=" + NUMBER);
     private static final Pattern FLAG_NAME = Pattern.compile("X-Spam(-Flag|-Status)?", Pattern.CASE_INSENSITIVE);
     private static final Pattern FLAG_VALUE = Pattern.compile("yes|true", Pattern.CASE_INSENSITIVE);

@@ -46,15 +46,15 @@ final class Rescanner {
         if (onlyRecipient == null) {
             comparison.checkRecipients();
             if (reply.isSpam() && !email.getFirstScan().isSpam()) {
-                if (input.hasSeveralRecipients()) {
-                    throw new UnknownInputException(
-                            "it may have had an unknown recipient, whose settings decided the first scan");
-                }
                 List<String> possibleRecipients = Stream.concat(
                                 recipients.stream(),
                                 email.listHeaderRecipients().stream().limit(MAX_HEADER_RECIPIENT_COUNT))
                         .distinct()
                         .toList();
+                if (input.hasSeveralRecipients() && possibleRecipients.size() < 2) {
+                    throw new UnknownInputException(
+                            "it had an unknown recipient, whose settings may have decided the first scan");
+                }
                 if (possibleRecipients.size() > recipients.size()
                         && !scanner.scan(new ScanRequest(input.sender(), input.client(), possibleRecipients, content))
                                 .isSpam()) {

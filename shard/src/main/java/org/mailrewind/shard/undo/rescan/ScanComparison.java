@@ -83,7 +83,7 @@ final class ScanComparison {
         if (firstSender.isEmpty()) {
             return;
         }
-        if (!getDomain(firstSender).equalsIgnoreCase(getDomain(sender))) {
+        if (!normalizeDomain(firstSender).equalsIgnoreCase(normalizeDomain(sender))) {
             throw new UnknownInputException("the first scan had an envelope sender at another domain");
         }
         if (!normalizeLocalPart(firstSender).equalsIgnoreCase(normalizeLocalPart(sender))) {
@@ -91,8 +91,10 @@ final class ScanComparison {
         }
     }
 
-    private static String getDomain(String address) {
-        return address.substring(address.lastIndexOf('@') + 1);
+    /** rspamd's rules can see googlemail.com as gmail.com. */
+    private static String normalizeDomain(String address) {
+        String domain = address.substring(address.lastIndexOf('@') + 1);
+        return domain.equalsIgnoreCase("googlemail.com") ? "gmail.com" : domain;
     }
 
     /** rspamd's rules see a local part without its quoting and its tag, and at Gmail without its dots. */
@@ -116,13 +118,14 @@ final class ScanComparison {
 
     /**
      * Returns whether the email may have stopped being spam only because the milter replaced an upstream field with its own
-     * {@code spam_header}. That is excluded if the reply has every symbol that added points to the first result.
+     * {@code spam_header}. The only evidence is a symbol that added points to the first result and that the reply lacks.
      */
     boolean mayLackUpstreamFlag() {
         return first.isSpam()
                 && !first.spamFieldName().isEmpty()
                 && !reply.isSpam()
-                && (!first.hasResult() || streamMissingSymbols().findAny().isPresent());
+                && first.hasResult()
+                && streamMissingSymbols().findAny().isPresent();
     }
 
     /** Returns whether {@code flaggedReply}, for the email with that upstream field, has the first scan's cause and verdict. */

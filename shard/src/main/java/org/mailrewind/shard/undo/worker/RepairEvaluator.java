@@ -22,6 +22,7 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.replay.UnfilterableEmailException;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.FilterEvaluator;
 import org.mailrewind.shard.machine.RepeatHeaders;
@@ -207,7 +208,7 @@ final class RepairEvaluator {
                 reader.openEmail(emailId, header),
                 folderExists,
                 duplicates,
-                () -> keepRecordedVerdict(delivery));
+                () -> rejectLargeHeader(delivery));
         if (plan.hasVersion3(Math.max(rescanUndo, filterUndo))) {
             DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
             return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
@@ -323,13 +324,13 @@ final class RepairEvaluator {
                 version, getOwnHeader(delivery, header).remaining());
     }
 
-    private static Verdict keepRecordedVerdict(DeliveryOutline delivery) {
+    private static Verdict rejectLargeHeader(DeliveryOutline delivery) {
         LOG.warn(
                 "Email {} to {} is not filtered again: its tested header fields exceed {} bytes",
                 delivery.getEmailId(),
                 delivery.parseEnvelope().getRecipient(),
                 SieveScript.MAX_HEADER_BYTES);
-        return FilterEvaluator.selectFallbackVerdict(delivery.getVerdict());
+        throw new UnfilterableEmailException();
     }
 
     private Verdict runProgram(
@@ -355,6 +356,6 @@ final class RepairEvaluator {
                 script.readsBody() || hasLargeHeader ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
                 folderExists,
                 duplicates,
-                () -> keepRecordedVerdict(delivery));
+                () -> rejectLargeHeader(delivery));
     }
 }

@@ -164,15 +164,34 @@ class RescannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'',OLD", "'',NEW", "To: bob@example.org|,OLD", "To: bob@example.org|,NEW"})
-    void emailBecomesSpamOnlyIfTheMtaRecordedItsRecipient(String fields, String symbol) throws Exception {
-        String stored = fields + RESULT + "OLD(5.50)[]||";
+    @ValueSource(strings = {"OLD", "NEW"})
+    void emailWithAnUnknownRecipientDoesNotBecomeSpam(String symbol) throws Exception {
+        String stored = RESULT + "OLD(5.50)[]||";
         String reply = "{'action': 'add header', 'symbols': {'" + symbol + "': {'score': 5.5}}}";
 
         mtaName = "mx (Postfix)";
         assertThatThrownBy(() -> rescan(stored, reply)).hasMessageContaining("unknown recipient");
+        assertThat(rescan("To: bob@example.org|" + stored, reply)).startsWith("X-Spam: Yes|");
         mtaName = "mx (Postfix) for <ann@example.org>; 1 Jan 2020 00:00:00 +0000";
         assertThat(rescan(stored, reply)).startsWith("X-Spam: Yes|");
+    }
+
+    @Test
+    void spamWithoutExtendedFieldsFollowsTheCorrectedScanner() throws Exception {
+        assertThat(rescan("A: b|X-Spam: Yes||", _ -> getPostedContent().contains("X-Spam") ? SPAM : HAM))
+                .isEqualTo("A: b||");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "c.d@googlemail.com,cd@gmail.com",
+        "c.d@gmail.com,c.d@GoogleMail.com",
+        "'\"a,b\"@example.org','a,b@example.org'"
+    })
+    void scannersSpellingOfTheSenderIsNoRewriting(String envelopeSender, String reportedSender) throws Exception {
+        sender = envelopeSender;
+        assertThat(rescan(RESULT + "FROM_NEQ_ENVFROM(0.00)[a@example.net," + reportedSender + "]||", HAM))
+                .isEqualTo("|");
     }
 
     @Test
@@ -181,10 +200,8 @@ class RescannerTest {
                 ? "{'action': 'add header', 'symbols': {'UPSTREAM': {'score': 7}}}"
                 : HAM;
 
-        for (String result : List.of("", RESULT + "UPSTREAM(7.00)[]|")) {
-            assertThatThrownBy(() -> rescan("A: b|" + result + "X-Spam: Yes||", scoreFlag))
-                    .hasMessageContaining("upstream X-Spam");
-        }
+        assertThatThrownBy(() -> rescan("A: b|" + RESULT + "UPSTREAM(7.00)[]|X-Spam: Yes||", scoreFlag))
+                .hasMessageContaining("upstream X-Spam");
         assertThat(rescan("A: b|" + RESULT + "FAULTY(7.00)[]|X-Spam: Yes||", scoreFlag))
                 .isEqualTo("A: b||");
     }
