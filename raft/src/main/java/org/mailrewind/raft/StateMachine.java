@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of applying a command
  */
 public interface StateMachine<A, R> {
+    /** Applies the readable part of a replica's checkpoint and log to an empty state. */
+    @FunctionalInterface
+    interface Replayer {
+        void replayInto(StateMachine<?, ?> target) throws IOException;
+    }
+
     /**
      * Returns the index of the last entry that the state contains; entries up to it are not applied again.
      *
@@ -139,9 +145,10 @@ public interface StateMachine<A, R> {
      * Durably replaces the state by the part of it that is readable, for a forced recovery from a damaged replica.
      *
      * @param checkpoint if not null, the unverified files to read instead of the state, which is older than they are
+     * @param replayer rebuilds a second copy of the state, from which unreadable parts may be taken
      * @throws IOException if no usable state results
      */
-    default void salvage(@Nullable Path checkpoint) throws IOException {
+    default void salvage(@Nullable Path checkpoint, Replayer replayer) throws IOException {
         throw new IOException("this group's state is usable only as a whole");
     }
 }

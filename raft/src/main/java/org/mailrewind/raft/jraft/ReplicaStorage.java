@@ -197,18 +197,21 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
             } else if (stateMachine.getAppliedIndex() == 0) {
                 stateMachine.reset();
             }
-            long firstIndex = Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1;
-            for (long index = firstIndex; index >= log.getFirstIndex() && index <= log.getLastIndex(); index++) {
-                WalEntry entry = log.read(index);
-                if (entry != null && entry.command()) {
-                    stateMachine.apply(index, UnsafeByteOperations.unsafeWrap(entry.payload()), null);
-                    stateMachine.endBatch(index);
-                }
-            }
+            applyEntries(stateMachine, Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1);
         } catch (DiskFullException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
             LOG.error("The end of a discarded history is unreadable", e);
+        }
+    }
+
+    private void applyEntries(StateMachine<?, ?> target, long firstIndex) throws IOException {
+        for (long index = firstIndex; index >= log.getFirstIndex() && index <= log.getLastIndex(); index++) {
+            WalEntry entry = log.read(index);
+            if (entry != null && entry.command()) {
+                target.apply(index, UnsafeByteOperations.unsafeWrap(entry.payload()), null);
+                target.endBatch(index);
+            }
         }
     }
 
@@ -244,7 +247,9 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     }
 
     private void salvageState(NodeAddress self) throws IOException {
-        stateMachine.salvage(stageCheckpointIfNewer());
+        Path checkpoint = stageCheckpointIfNewer();
+        stateMachine.salvage(
+                checkpoint, checkpoint == null ? this::replayFromCheckpoint : target -> applyEntries(target, 1));
         if (stateMachine.getAppliedIndex() == 0 && log.getFirstIndex() > 1) {
             throw new IOException("neither the state nor the checkpoint is readable");
         }
@@ -268,11 +273,24 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         }
     }
 
+    private void replayFromCheckpoint(StateMachine<?, ?> target) throws IOException {
+        Path checkpoint = stageCheckpointIfNewer(0);
+        if (checkpoint == null) {
+            applyEntries(target, 1);
+        } else {
+            target.salvage(checkpoint, emptyState -> applyEntries(emptyState, 1));
+            applyEntries(target, Math.max(target.getAppliedIndex(), getCheckpointIndex()) + 1);
+        }
+    }
+
     private @Nullable Path stageCheckpointIfNewer() throws IOException {
+        return stageCheckpointIfNewer(stateMachine.getAppliedIndex());
+    }
+
+    private @Nullable Path stageCheckpointIfNewer(long appliedIndex) throws IOException {
         Optional<Checkpoint> checkpoint = directory.findLatestCheckpoint();
         try {
-            if (checkpoint.isEmpty()
-                    || checkpoint.get().readManifest().getCommandIndex() <= stateMachine.getAppliedIndex()) {
+            if (checkpoint.isEmpty() || checkpoint.get().readManifest().getCommandIndex() <= appliedIndex) {
                 return null;
             }
         } catch (Checkpoint.DamagedException _) {

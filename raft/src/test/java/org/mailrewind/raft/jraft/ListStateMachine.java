@@ -121,7 +121,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     /** Drops the values that contain a zero byte. */
     @Override
-    public void salvage(Path checkpoint) throws IOException {
+    public void salvage(Path checkpoint, Replayer replayer) throws IOException {
         if (checkpoint != null) {
             installCheckpoint(checkpoint);
         }

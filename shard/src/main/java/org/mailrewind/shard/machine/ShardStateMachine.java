@@ -352,12 +352,17 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     @Override
-    public void salvage(@Nullable Path checkpoint) throws IOException {
+    public void salvage(@Nullable Path checkpoint, Replayer replayer) throws IOException {
         Optional<Path> report = listener.onSalvage(checkpoint != null ? checkpoint : database.getFileDirectory());
         listener.onStateReplacement();
         shard.close();
         try {
-            database.salvage(checkpoint);
+            database.salvage(checkpoint, fallback -> {
+                try (ShardStateMachine target =
+                        new ShardStateMachine(fallback, undoApplier, (_, _) -> {}, checkpointExecutor)) {
+                    replayer.replayInto(target);
+                }
+            });
             List<String> lostEmails = LostContent.insertPlaceholders(database);
             if (report.isPresent()) {
                 Files.write(report.get(), lostEmails);

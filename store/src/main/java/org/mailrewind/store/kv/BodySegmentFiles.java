@@ -106,8 +106,7 @@ final class BodySegmentFiles {
 
     /** Overwrites a value of an existing file, durably. */
     void repairValue(ValuePointer pointer, byte[] value) {
-        if (value.length != pointer.sizeBytes()
-                || ValuePointer.computeChecksum(value, 0, value.length) != pointer.checksum()) {
+        if (!pointer.matchesValue(value)) {
             throw new IllegalArgumentException("the " + value.length + " bytes are not the value of " + pointer);
         }
         Path path = getPath(pointer.segmentNumber());

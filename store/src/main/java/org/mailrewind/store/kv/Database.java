@@ -187,16 +187,25 @@ public final class Database implements AutoCloseable {
         replaceWith(listDirectory(checkpoint));
     }
 
+    /** Fills an empty database with another copy of the rows, as far as it can. */
+    @FunctionalInterface
+    public interface FallbackLoader {
+        void loadRows(Database fallback) throws IOException;
+    }
+
     /**
      * Replaces all rows with those that are readable. Open snapshots start to fail.
      *
      * @param checkpoint the files to read, or null to read this database
+     * @param fallbackLoader called at the first unreadable value in a segment file
      */
-    public void salvage(@Nullable Path checkpoint) throws IOException {
+    public void salvage(@Nullable Path checkpoint, FallbackLoader fallbackLoader) throws IOException {
         Path copy = directory.resolve("salvaging");
         Path scratchDirectory = directory.resolve("rebuilding");
+        Path fallbackDirectory = directory.resolve("fallback");
         try {
-            try (Salvage salvage = new Salvage(engine, copy)) {
+            try (Database fallback = new Database(engine, fallbackDirectory);
+                    Salvage salvage = new Salvage(engine, copy, fallback, fallbackLoader)) {
                 if (checkpoint == null) {
                     salvage.copyFrom(generation);
                 } else {
@@ -209,6 +218,7 @@ public final class Database implements AutoCloseable {
         } finally {
             deleteRecursively(copy);
             deleteRecursively(scratchDirectory);
+            deleteRecursively(fallbackDirectory);
         }
     }
 

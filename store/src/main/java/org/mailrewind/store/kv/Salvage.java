@@ -23,8 +23,13 @@ final class Salvage implements AutoCloseable {
     private final Generation target;
     private final WriteBuffer segmentValues;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final Database fallback;
+    private final Database.FallbackLoader fallbackLoader;
+    private boolean isFallbackLoaded;
 
-    Salvage(StorageEngine engine, Path targetDirectory) {
+    Salvage(StorageEngine engine, Path targetDirectory, Database fallback, Database.FallbackLoader fallbackLoader) {
+        this.fallback = fallback;
+        this.fallbackLoader = fallbackLoader;
         this.engine = engine;
         target = new Generation(engine, targetDirectory);
         segmentValues = new WriteBuffer(target);
@@ -65,6 +70,9 @@ final class Salvage implements AutoCloseable {
         ValuePointer pointer = ValuePointer.decode(family, row);
         if (pointer != null) {
             byte[] value = readIfIntact(source, pointer);
+            if (value == null) {
+                value = findFallbackValue(family, key, pointer);
+            }
             if (value != null) {
                 segmentValues.put(family, key, value);
                 segmentValues.commit();
@@ -81,8 +89,24 @@ final class Salvage implements AutoCloseable {
             if (e.getKind() != StorageException.Kind.CORRUPT) {
                 throw e;
             }
-            LOG.error("Dropping an unreadable row: {}", e.getMessage());
+            LOG.error("A value is unreadable, and is dropped unless the fallback has it: {}", e.getMessage());
             return null;
+        }
+    }
+
+    /** Returns the fallback's value only if it has the size and the checksum of {@code pointer}. */
+    private byte @Nullable [] findFallbackValue(Family family, byte[] key, ValuePointer pointer) {
+        if (!isFallbackLoaded) {
+            isFallbackLoaded = true;
+            try {
+                fallbackLoader.loadRows(fallback);
+            } catch (IOException | RuntimeException e) {
+                LOG.error("The fallback for unreadable values is incomplete", e);
+            }
+        }
+        try (Snapshot rows = fallback.openBulkSnapshot()) {
+            byte[] value = rows.get(family, key);
+            return value != null && pointer.matchesValue(value) ? value : null;
         }
     }
 

@@ -32,6 +32,10 @@ public record ValuePointer(long segmentNumber, int offset, int sizeBytes, int ch
                 .array();
     }
 
+    boolean matchesValue(byte[] value) {
+        return value.length == sizeBytes && computeChecksum(value, 0, value.length) == checksum;
+    }
+
     static int computeChecksum(byte[] bytes, int start, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, start, length);

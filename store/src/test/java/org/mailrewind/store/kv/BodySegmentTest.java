@@ -305,7 +305,7 @@ class BodySegmentTest {
             replica.database.writeCheckpoint(checkpoint);
             damageSecondValue(checkpoint);
 
-            replica.database.salvage(fromCheckpoint ? checkpoint : null);
+            replica.database.salvage(fromCheckpoint ? checkpoint : null, _ -> {});
 
             try (Snapshot snapshot = replica.database.openSnapshot()) {
                 assertThat(snapshot.getAll(Family.BODIES, List.of(getKey(0), getKey(1), getKey(2))))

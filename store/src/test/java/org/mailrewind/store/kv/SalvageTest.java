@@ -53,7 +53,7 @@ class SalvageTest {
                 database.clear();
             }
 
-            database.salvage(fromCheckpoint ? checkpoint : null);
+            database.salvage(fromCheckpoint ? checkpoint : null, _ -> {});
 
             int lostRows = 0;
             try (Snapshot snapshot = database.openSnapshot()) {
@@ -149,7 +149,7 @@ class SalvageTest {
             Files.write(manifest, content);
             database.clear();
 
-            database.salvage(checkpoint);
+            database.salvage(checkpoint, _ -> {});
 
             assertThat(readRows(database)).isNotEmpty().isEqualTo(expectedRows);
         }
@@ -176,6 +176,36 @@ class SalvageTest {
             }
         }
         return rows;
+    }
+
+    @Test
+    void unreadableValueIsTakenFromAnIncompleteFallbackIfItsChecksumMatches() throws IOException {
+        try (Database database = new Database(engine, directory)) {
+            putSegmentValues(database, 0, 1, 2);
+            Files.write(findFile(database.getFileDirectory(), ".segment"), new byte[0]);
+
+            database.salvage(null, fallback -> {
+                putSegmentValues(fallback, 0, 99);
+                throw new IOException("injected failure");
+            });
+
+            try (Snapshot snapshot = database.openSnapshot()) {
+                assertThat(snapshot.get(Family.BODIES, createBytes(0, 12))).isEqualTo(createBytes(0, 4000));
+                assertThat(snapshot.get(Family.BODIES, createBytes(1, 12))).isNull();
+                assertThat(snapshot.get(Family.BODIES, createBytes(2, 12))).isNull();
+            }
+            assertThat(Database.listDirectory(directory)).containsExactly(database.getFileDirectory());
+        }
+    }
+
+    private static void putSegmentValues(Database database, int... seeds) {
+        try (WriteBuffer buffer = database.openWriteBuffer()) {
+            buffer.getSegmentWriter().enableAt(0);
+            for (int index = 0; index < seeds.length; index++) {
+                buffer.put(Family.BODIES, createBytes(index, 12), createBytes(seeds[index], 4000));
+            }
+            buffer.commit();
+        }
     }
 
     private static Path findFile(Path parent, String namePart) {
