@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -227,7 +226,8 @@ final class GapService {
             status.addLaterFilters(FilterScript.newBuilder()
                     .setVersion(filter.version())
                     .setSource(filter.source())
-                    .setUndo(filter.undo()));
+                    .setUndo(filter.undo())
+                    .setAcceptedMs(filter.acceptedMs()));
         }
         return ControlResponse.newBuilder().setCatchUp(status).build();
     }
@@ -293,19 +293,17 @@ final class GapService {
                 .setRepair(bounded);
     }
 
-    /** A coordinator that has lost a snapshot would accept its name again, which keeps its old position here. */
+    /** A reported time follows every verb that precedes the snapshot here. */
     private static void addOmittedSnapshots(ShardReader state, CatchUp request, CatchUpStatus.Builder status) {
-        Map<String, Long> positions = state.listSnapshotPositions();
-        long oldestPosition = request.getSnapshotsList().stream()
-                .map(positions::remove)
-                .filter(Objects::nonNull)
-                .min(Long::compare)
-                .orElse(0L);
-        positions.entrySet().stream()
-                .filter(snapshot -> snapshot.getValue() >= Math.max(oldestPosition, state.getHorizonPosition()))
+        state.listSnapshotPositions().entrySet().stream()
+                .filter(snapshot -> !request.containsSnapshotTimesMs(snapshot.getKey())
+                        && snapshot.getValue() >= state.getHorizonPosition())
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .limit(MAX_REPORTED_SNAPSHOT_COUNT)
-                .forEach(snapshot ->
-                        status.putSnapshotTimesMs(snapshot.getKey(), state.findTimeAfter(snapshot.getValue())));
+                .forEach(snapshot -> status.putSnapshotTimesMs(
+                        snapshot.getKey(),
+                        Math.max(
+                                state.getSnapshotAcceptedMs(snapshot.getKey()),
+                                state.findTimeAfter(snapshot.getValue()))));
     }
 }

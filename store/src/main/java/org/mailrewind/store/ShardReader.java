@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -34,7 +35,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
 
     /** A filter version, with the undo whose commit activated it or zero. */
-    public record StoredFilter(long version, String source, long undo) {}
+    public record StoredFilter(long version, String source, long undo, long acceptedMs) {}
 
     final Rows rows;
 
@@ -67,6 +68,18 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the position from which no position has been skipped. */
     public long getLastGapEndPosition() {
         return listGaps().isEmpty() ? 0 : listGaps().getLast().endPosition();
+    }
+
+    /**
+     * Returns the end of the first gap after {@code acceptedMs}, which has lost a snapshot or a filter of that time. A wrong
+     * clock can hide that gap, so the default is the last one.
+     */
+    public long getLostPointPosition(long acceptedMs) {
+        return findFirstGapAfter(acceptedMs).map(HistoryGap::endPosition).orElseGet(this::getLastGapEndPosition);
+    }
+
+    Optional<HistoryGap> findFirstGapAfter(long timeMs) {
+        return listGaps().stream().filter(gap -> gap.timeMs() > timeMs).findFirst();
     }
 
     public HistoryGap.CatchUpStage getCatchUpStage() {
@@ -152,7 +165,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
 
     private static StoredFilter decodeFilter(long version, Decoder in) {
         in.readVarint();
-        return new StoredFilter(version, in.readString(), in.hasRemaining() ? in.readVarint() : 0);
+        return new StoredFilter(version, in.readString(), readOptionalVarint(in), readOptionalVarint(in));
+    }
+
+    private static long readOptionalVarint(Decoder in) {
+        return in.hasRemaining() ? in.readVarint() : 0;
     }
 
     /** Returns the position at which this filter version, or else the first later one, was activated. */
@@ -170,6 +187,17 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
             decodeFilter(version, in);
             return in.hasRemaining() ? OptionalLong.of(in.readVarint()) : OptionalLong.empty();
         }
+    }
+
+    /** Returns when the coordinator accepted the snapshot {@code name}, or zero if that is unknown. */
+    public long getSnapshotAcceptedMs(String name) {
+        byte[] value = rows.get(META, getSnapshotKey(name));
+        if (value == null) {
+            return 0;
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        return readOptionalVarint(in);
     }
 
     public OptionalLong findSnapshotPosition(String name) {

@@ -260,32 +260,29 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Activates a filter, unless its version is not higher than the active one. */
-    public void activateFilter(long version, String source, long undo) {
+    public void activateFilter(long version, String source, long undo, long acceptedMs) {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
             Encoder row = encodePosition().putString(source);
-            if (counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER) {
-                row.putVarint(undo).putVarint(getLastGapEndPosition());
-            } else if (undo != 0) {
-                row.putVarint(undo);
+            boolean isLost = counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER
+                    || findFirstGapAfter(acceptedMs).isPresent();
+            if (isLost || undo != 0 || acceptedMs != 0) {
+                row.putVarint(undo).putVarint(acceptedMs);
+            }
+            if (isLost) {
+                row.putVarint(getLostPointPosition(acceptedMs));
             }
             buffer.put(META, Keys.of(Keys.FILTER, version), row.build());
         }
     }
 
-    /** Names the present position, unless the name exists. */
-    public void createSnapshot(String name) {
-        createSnapshot(name, counters.position);
-    }
-
-    /** Names {@code position}, unless the name exists. */
-    public void createSnapshot(String name, long position) {
-        if (findSnapshotPosition(name).isEmpty()) {
-            buffer.put(
-                    META,
-                    getSnapshotKey(name),
-                    new Encoder().putVarint(position).build());
+    /** Names {@code position}. {@code acceptedMs} is the coordinator's time of the snapshot, or zero below feature level 3. */
+    public void putSnapshot(String name, long position, long acceptedMs) {
+        Encoder row = new Encoder().putVarint(position);
+        if (acceptedMs != 0) {
+            row.putVarint(acceptedMs);
         }
+        buffer.put(META, getSnapshotKey(name), row.build());
     }
 
     /** Counts a delivery. {@code folder} is its verdict's first folder, or empty for discard. */

@@ -3,6 +3,8 @@ package org.mailrewind.coordinator.driver;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUp;
@@ -60,15 +62,15 @@ final class CatchUpTask implements ShardTask {
                     .setDirectUndo(steps.getFirst().directive().toBuilder().setWaitMs(WAIT_MS));
         }
         CoordinatorState state = environment.state().get();
-        List<String> snapshots = state.getSnapshotsList().reversed().stream()
+        Map<String, Long> snapshotTimesMs = state.getSnapshotsList().reversed().stream()
                 .filter(snapshot -> snapshot.getCompletedMs() != 0)
                 .limit(MAX_SNAPSHOT_COUNT)
-                .map(Snapshot::getName)
-                .toList();
+                .collect(Collectors.toMap(
+                        Snapshot::getName, snapshot -> snapshot.getOrigin().getTimeMs()));
         return ControlRequest.newBuilder()
                 .setCatchUp(CatchUp.newBuilder()
                         .setActiveFilter(States.getActiveFilter(state))
-                        .addAllSnapshots(snapshots)
+                        .putAllSnapshotTimesMs(snapshotTimesMs)
                         .setIsComplete(steps != null));
     }
 

@@ -39,7 +39,7 @@ final class Catalog {
         FilterScript.Builder script =
                 FilterScript.newBuilder().setVersion(version).setSource(source);
         if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
-            script.setUndo(undo);
+            script.setUndo(undo).setAcceptedMs(origin.getTimeMs());
         }
         return addFilter(script.build(), undo);
     }

@@ -37,7 +37,7 @@ final class ControlCommands {
         ControlResponse.Builder response = ControlResponse.newBuilder();
         switch (request.getOperationCase()) {
             case ACTIVATE_FILTER -> new ShardTransaction(shard).activateFilter(request.getActivateFilter());
-            case CREATE_SNAPSHOT -> shard.createSnapshot(request.getCreateSnapshot(), getSnapshotPosition(request));
+            case CREATE_SNAPSHOT -> createSnapshot(request);
             case RESOLVE_POINT -> response.setPosition(Points.resolve(shard, request.getResolvePoint()));
             case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
@@ -49,12 +49,18 @@ final class ControlCommands {
         return response.build();
     }
 
-    private long getSnapshotPosition(ControlRequest request) {
-        return request.hasAdoptedSnapshotMs()
-                ? Math.max(
-                        shard.getLastGapEndPosition(),
-                        shard.getPositionBefore(Math.max(shard.getHorizonMs(), request.getAdoptedSnapshotMs())))
-                : shard.getPosition();
+    private void createSnapshot(ControlRequest request) {
+        String name = request.getCreateSnapshot();
+        boolean isNew = shard.findSnapshotPosition(name).isEmpty();
+        if (isNew && request.hasAdoptedSnapshotMs()) {
+            long timeMs = request.getAdoptedSnapshotMs();
+            long position = Math.max(
+                    shard.getLostPointPosition(timeMs),
+                    shard.getPositionBefore(Math.max(shard.getHorizonMs(), timeMs)));
+            shard.putSnapshot(name, position, timeMs);
+        } else if (isNew || request.getSnapshotAcceptedMs() > shard.getSnapshotAcceptedMs(name)) {
+            shard.putSnapshot(name, shard.getPosition(), request.getSnapshotAcceptedMs());
+        }
     }
 
     ControlResponse startPurge(PurgeRequest request) {

@@ -38,7 +38,11 @@ record GapCommands(ShardWriter shard) {
 
     void catchUp(CatchUp request) {
         if (shard.getCatchUpStage() == CatchUpStage.AWAITS_FILTER) {
-            request.getSnapshotsList().forEach(name -> shard.createSnapshot(name, shard.getLastGapEndPosition()));
+            request.getSnapshotTimesMsMap().forEach((name, timeMs) -> {
+                if (shard.findSnapshotPosition(name).isEmpty()) {
+                    shard.putSnapshot(name, shard.getLostPointPosition(timeMs), timeMs);
+                }
+            });
             new ShardTransaction(shard).activateFilter(request.getActiveFilter());
             shard.setCatchUpStage(CatchUpStage.AWAITS_UNDOS);
         } else if (request.getIsComplete()) {

@@ -41,7 +41,7 @@ public final class ShardTransaction {
 
     /** Activates a filter, unless its version is not higher than the active one. */
     public void activateFilter(FilterScript filter) {
-        shard.activateFilter(filter.getVersion(), filter.getSource(), filter.getUndo());
+        shard.activateFilter(filter.getVersion(), filter.getSource(), filter.getUndo(), filter.getAcceptedMs());
     }
 
     /**

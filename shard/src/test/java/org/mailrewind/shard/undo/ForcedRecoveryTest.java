@@ -153,6 +153,74 @@ class ForcedRecoveryTest extends UndoFixture {
         assertThat(hasFolder("Later")).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void cancellationUntilALostPointEndsAtTheFirstRecoveryAfterIt(boolean isFilter, boolean isAdopted)
+            throws InterruptedException {
+        recoverAndCatchUp();
+        call(Requests.createFolder("Cancelled").setClientAddress(CLIENT));
+        long acceptedMs;
+        try (ShardView view = engine.context.openView()) {
+            acceptedMs = view.getTimeMs();
+        }
+        Thread.sleep(5);
+        shard.forceRecovery();
+        call(Requests.createFolder("Between").setClientAddress(CLIENT));
+        shard.forceRecovery();
+        assignFilterVersion("keep;");
+        directive.getActiveFilterBuilder().setAcceptedMs(acceptedMs);
+        if (isAdopted) {
+            requestCatchUp(false);
+            requestCatchUp(true);
+            call(ControlRequest.newBuilder().setActivateFilter(directive.getActiveFilter()));
+            call(ControlRequest.newBuilder().setCreateSnapshot("lost").setAdoptedSnapshotMs(acceptedMs));
+        } else {
+            call(ControlRequest.newBuilder()
+                    .setCatchUp(CatchUp.newBuilder()
+                            .setActiveFilter(directive.getActiveFilter())
+                            .putSnapshotTimesMs("lost", acceptedMs)));
+        }
+        assertThat(requestCatchUp(true).getLaterFiltersList()).containsExactly(directive.getActiveFilter());
+
+        runUndo(Repair.newBuilder()
+                .addCancelledClients(CLIENT)
+                .setUntil(
+                        isFilter
+                                ? Point.newBuilder().setFilterVersion(1)
+                                : Point.newBuilder().setSnapshot("lost")));
+
+        assertThat(hasFolder("Cancelled")).isFalse();
+        assertThat(hasFolder("Between")).isTrue();
+    }
+
+    @Test
+    void snapshotOlderThanAllKnownOnesIsReported() {
+        call(ControlRequest.newBuilder().setCreateSnapshot("lost"));
+        deliverEmail("invoice");
+        call(ControlRequest.newBuilder().setCreateSnapshot("known"));
+
+        CatchUpStatus status = call(ControlRequest.newBuilder()
+                        .setCatchUp(CatchUp.newBuilder().putSnapshotTimesMs("known", 1)))
+                .getCatchUp();
+
+        assertThat(status.getSnapshotTimesMsMap()).containsOnlyKeys("lost");
+    }
+
+    @Test
+    void reusedSnapshotNameGetsANewPositionButARetryDoesNot() {
+        ControlRequest.Builder request = ControlRequest.newBuilder().setCreateSnapshot("deploy");
+        call(request.setSnapshotAcceptedMs(1));
+        deliverEmail("invoice");
+        call(request.setSnapshotAcceptedMs(2));
+        deliverEmail("spam");
+        call(request);
+
+        directive.getRewindPointBuilder().setSnapshot("deploy");
+        runUndo(createFilterRepair("fileinto \"Junk\";"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice", "Junk: spam");
+    }
+
     @Test
     void repeatedCommitReturnsItsTotalsAfterAVerification() {
         replayCancellation();
