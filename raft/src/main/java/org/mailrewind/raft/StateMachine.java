@@ -83,6 +83,11 @@ public interface StateMachine<A, R> {
     /** Saves the files that did not open, if any, because the state is about to be replaced without a proven copy. */
     default void keepUnopenedFiles() throws IOException {}
 
+    /** Returns whether the leader of {@code term} may make a learner a voter, which could then lead. Any thread may call this. */
+    default boolean allowsPromotion(long term) {
+        return true;
+    }
+
     /** This replica leads {@code term} and has applied every entry of earlier terms. */
     default void onLeaderStart(long term) {}
 

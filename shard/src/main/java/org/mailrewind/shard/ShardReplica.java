@@ -19,6 +19,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.DigestRange;
@@ -321,6 +322,12 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private final class MachineListener implements ShardStateMachine.Listener {
         private final List<Watches.Change> changes = new ArrayList<>();
         private long countedPosition;
+
+        /** A leader of an earlier release would serve a recovered shard without a gap. */
+        @Override
+        public boolean allowsPromotion(long term) {
+            return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3) || !Epochs.isRecoveryBetween(0, term);
+        }
 
         @Override
         public void onFolderChanged(MailboxId mailbox, long folderId) {

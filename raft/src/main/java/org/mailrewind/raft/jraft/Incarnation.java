@@ -121,7 +121,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.voteStorage = new WalVoteStorage(log, context.address(), elector::mayCampaign, this::getDataTerm, this);
         this.outbound = new OutboundMessages(context, executor, replicationPacer);
         this.proposals = new Proposals<>(node, executor);
-        this.membershipChanges = new MembershipChanges(context, node);
+        this.membershipChanges = new MembershipChanges(context, node, stateMachine::allowsPromotion);
         this.applyProbe = context.applyMonitor().new Probe();
         this.checkpoints = new CheckpointScheduler(context, node, log, directory);
         this.checkpointStorage = new CheckpointDownload.Storage(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftException.Reason;
@@ -19,12 +20,14 @@ final class MembershipChanges {
 
     private final NodeContext context;
     private final PatchedNodeImpl node;
+    private final LongPredicate allowsPromotionInTerm;
     private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
 
     /** The configuration that the library is changing to. */
     private volatile @Nullable Membership pendingStep;
 
-    MembershipChanges(NodeContext context, PatchedNodeImpl node) {
+    MembershipChanges(NodeContext context, PatchedNodeImpl node, LongPredicate allowsPromotionInTerm) {
+        this.allowsPromotionInTerm = allowsPromotionInTerm;
         this.context = context;
         this.node = node;
     }
@@ -83,7 +86,8 @@ final class MembershipChanges {
                 open == null ? null : open.replicas(),
                 leadership::getFollower,
                 NodeContext.toTicks(context.settings().demotionTimeout()));
-        if (!next.equals(current)) {
+        boolean isPromotion = !current.voters().containsAll(next.voters());
+        if (!next.equals(current) && (!isPromotion || allowsPromotionInTerm.test(leadership.getTerm()))) {
             pendingStep = next;
             LOG.info(
                     "Group {} changes to voters {} and learners {}", node.getGroupId(), next.voters(), next.learners());

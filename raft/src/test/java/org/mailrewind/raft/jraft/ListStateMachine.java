@@ -35,6 +35,8 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     volatile Throwable openFailure;
 
     volatile boolean hasKeptUnopenedFiles;
+    volatile boolean isPromotionAllowed = true;
+    final AtomicInteger promotionCheckCount = new AtomicInteger();
 
     private volatile long appliedIndex;
     private volatile Executor writeRetrier = Runnable::run;
@@ -104,6 +106,12 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     @Override
     public Optional<Throwable> findOpenFailure() {
         return Optional.ofNullable(openFailure);
+    }
+
+    @Override
+    public boolean allowsPromotion(long term) {
+        promotionCheckCount.incrementAndGet();
+        return isPromotionAllowed;
     }
 
     @Override

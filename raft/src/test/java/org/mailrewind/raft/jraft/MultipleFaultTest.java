@@ -159,6 +159,24 @@ class MultipleFaultTest {
     }
 
     @Test
+    void survivorStaysTheOnlyVoterUntilItsStateAllowsAPromotion() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.nodes.forEach(Node::kill);
+        first.start();
+        first.state.isPromotionAllowed = false;
+        first.group.forceRecover().join();
+        second.wipeDisk();
+        second.start();
+
+        var change = first.group.changeReplicas(List.of(first.address, second.address));
+
+        waitUntil("repeated refusals", () -> change.isDone() || first.state.promotionCheckCount.get() > 3);
+        assertThat(first.group.getStatus().voters()).containsExactly(first.address);
+        first.state.isPromotionAllowed = true;
+        change.join();
+    }
+
+    @Test
     void forcedRecoveryKeepsUnopenedFiles() throws IOException {
         startCluster(TestCluster.NO_DEMOTION);
         cluster.nodes.forEach(Node::kill);

@@ -76,6 +76,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
         default void onLeaderStop() {}
 
+        /** See {@link StateMachine#allowsPromotion}. Any thread may call this. */
+        default boolean allowsPromotion(long term) {
+            return true;
+        }
+
         /** The rows are about to be replaced by a checkpoint's or by none. It never happens during a leadership. */
         default void onStateReplacement() {}
 
@@ -273,6 +278,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         if (source.isPresent()) {
             listener.onUnopenedFilesDiscard(source.get());
         }
+    }
+
+    @Override
+    public boolean allowsPromotion(long term) {
+        return listener.allowsPromotion(term);
     }
 
     @Override
