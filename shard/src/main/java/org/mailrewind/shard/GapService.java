@@ -293,17 +293,27 @@ final class GapService {
                 .setRepair(bounded);
     }
 
+    /** A {@code position} at the end of a gap belongs to no verb. */
+    private static long findTimeAfterLastVerb(ShardReader state, long position) {
+        long verbPosition = position;
+        for (HistoryGap gap : state.listGaps().reversed()) {
+            verbPosition = verbPosition == gap.endPosition() ? gap.startPosition() : verbPosition;
+        }
+        return state.findTimeAfter(verbPosition);
+    }
+
     /** A reported time follows every verb that precedes the snapshot here. */
     private static void addOmittedSnapshots(ShardReader state, CatchUp request, CatchUpStatus.Builder status) {
         state.listSnapshotPositions().entrySet().stream()
-                .filter(snapshot -> !request.containsSnapshotTimesMs(snapshot.getKey())
-                        && snapshot.getValue() >= state.getHorizonPosition())
+                .filter(snapshot -> snapshot.getValue() >= state.getHorizonPosition())
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-                .limit(MAX_REPORTED_SNAPSHOT_COUNT)
-                .forEach(snapshot -> status.putSnapshotTimesMs(
+                .map(snapshot -> Map.entry(
                         snapshot.getKey(),
                         Math.max(
                                 state.getSnapshotAcceptedMs(snapshot.getKey()),
-                                state.findTimeAfter(snapshot.getValue()))));
+                                findTimeAfterLastVerb(state, snapshot.getValue()))))
+                .filter(time -> time.getValue() > request.getSnapshotTimesMsOrDefault(time.getKey(), -1))
+                .limit(MAX_REPORTED_SNAPSHOT_COUNT + request.getSnapshotTimesMsCount())
+                .forEach(time -> status.putSnapshotTimesMs(time.getKey(), time.getValue()));
     }
 }

@@ -133,7 +133,11 @@ final class CatchUpTask implements ShardTask {
         lastStatus.getUndosList().stream()
                 .filter(directive -> LostUndos.isLost(state, directive))
                 .forEach(lost::addUndos);
-        state.getSnapshotsList().forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
+        state.getSnapshotsList().stream()
+                .filter(snapshot -> !snapshot.getIsAdopted()
+                        || lastStatus.getSnapshotTimesMsOrDefault(snapshot.getName(), 0)
+                                <= snapshot.getOrigin().getTimeMs())
+                .forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
         lost.clearOperations().addAllOperations(LostOperations.listLost(state, lastStatus));
         return lost.getSnapshotTimesMsCount() > 0
                         || lost.getOperationsCount() > 0

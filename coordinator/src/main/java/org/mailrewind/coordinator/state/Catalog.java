@@ -79,8 +79,14 @@ final class Catalog {
         }
     }
 
-    /** Lists a snapshot that a shard has, and that a recovery has dropped from this log. */
+    /** Lists a snapshot that a shard has, and that a recovery has dropped from this log. It gets the latest time of any shard. */
     void adoptSnapshot(String name, long timeMs) {
+        States.findSnapshot(state, name)
+                .filter(known -> known.getIsAdopted() && known.getOrigin().getTimeMs() < timeMs)
+                .ifPresent(known -> state.setSnapshots(
+                        state.getSnapshotsList().indexOf(known),
+                        known.toBuilder()
+                                .setOrigin(known.getOrigin().toBuilder().setTimeMs(timeMs))));
         if (States.findSnapshot(state, name).isEmpty() && state.getSnapshotsCount() < MAX_SNAPSHOT_COUNT) {
             state.addSnapshots(Snapshot.newBuilder()
                     .setName(name)

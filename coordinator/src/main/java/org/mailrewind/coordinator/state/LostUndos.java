@@ -86,6 +86,7 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
     private void endReplacedSteps(long shardSequence) {
         changeUndos(
                 undo -> undo.getStepPending()
+                        && !States.isAbortDeferred(state, undo)
                         && !UndoTransitions.isOpen(undo.getState())
                         && undo.getSequence() < shardSequence,
                 undo -> undo.setStepPending(false).clearVerification());
@@ -182,13 +183,18 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
                 .setError(LOSS);
     }
 
-    /** One undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. */
+    /**
+     * One undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. A shard does not log
+     * the repeat of a finished commit, so it then needs that undo's abort.
+     */
     private void replaceUndo(Undo adopted) {
         Stream<Undo> others = state.getUndosList().stream()
                 .filter(undo -> undo.getId() != adopted.getId())
                 .map(undo -> UndoTransitions.isRevisable(undo.getState())
                                 && (undo.getId() < adopted.getId() || adopted.getStepPending())
-                        ? abort(undo.toBuilder()).setStepPending(false).build()
+                        ? abort(undo.toBuilder())
+                                .setStepPending(adopted.getState() == UndoState.UNDO_STATE_COMMITTING)
+                                .build()
                         : undo);
         List<Undo> undos = Stream.concat(others, Stream.of(adopted))
                 .sorted(Comparator.comparingLong(Undo::getId))

@@ -137,7 +137,10 @@ final class RepairValidator {
                     throw Refusals.createConflict(
                             subject + " is not recorded on every shard yet; see `cluster status`");
                 }
-                yield locateTask(snapshot.getOrigin(), snapshot.getCompletedMs());
+                // The time of an adopted snapshot follows every verb before it, whenever its adoption completed.
+                yield locateTask(
+                        snapshot.getOrigin(),
+                        snapshot.getIsAdopted() ? snapshot.getOrigin().getTimeMs() : snapshot.getCompletedMs());
             }
             case FILTER_VERSION -> {
                 Filter filter = States.findFilter(state, point.getFilterVersion())

@@ -51,8 +51,14 @@ public final class States {
     public static Optional<Undo> findPendingUndo(CoordinatorStateOrBuilder state) {
         long currentId = findCurrentUndo(state).map(Undo::getId).orElse(0L);
         return state.getUndosList().stream()
-                .filter(undo -> undo.getStepPending() && undo.getId() <= currentId)
+                .filter(undo -> undo.getStepPending() && undo.getId() <= currentId && !isAbortDeferred(state, undo))
                 .min(Comparator.comparingLong(Undo::getSequence));
+    }
+
+    /** Returns whether the abort of {@code undo} waits for an adopted commit, whose end gives it a new sequence. */
+    static boolean isAbortDeferred(CoordinatorStateOrBuilder state, Undo undo) {
+        return undo.getState() == UndoState.UNDO_STATE_ABORTED
+                && state.getUndosList().stream().anyMatch(other -> other.getState() == UndoState.UNDO_STATE_COMMITTING);
     }
 
     public static Optional<Filter> findFilter(CoordinatorStateOrBuilder state, long version) {

@@ -250,7 +250,8 @@ final class UndoCommands {
             return;
         }
         for (Undo waiting : List.copyOf(state.getUndosList())) {
-            if (waiting.getStepPending() && waiting.getId() > ended.getId()) {
+            if (waiting.getStepPending()
+                    && (waiting.getId() > ended.getId() || waiting.getState() == UndoState.UNDO_STATE_ABORTED)) {
                 store(waiting.toBuilder().setSequence(new LostUndos(state, origin).getNextSequence(0)));
             }
         }

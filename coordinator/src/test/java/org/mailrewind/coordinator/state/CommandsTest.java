@@ -837,6 +837,45 @@ class CommandsTest {
         assertThat(States.findOpenUndo(state)).contains(state.getUndos(0));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "20000"})
+    void abortByAnAdoptionIsSentAfterTheAdoptedCommit(long adoptedId) {
+        bootstrapCluster();
+        state = state.toBuilder().setNumberFloor(10_000).build();
+        long abortedId = submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
+        adoptDirectives(createLostCommit(adoptedId));
+        Undo adopted = States.findPendingUndo(state).orElseThrow();
+        assertThat(adopted.getId()).isEqualTo(adoptedId);
+        adoptDirectives(createLostCommit(adoptedId).setSequence(adopted.getSequence()));
+
+        endPendingStep(StepSummary.getDefaultInstance());
+
+        UndoDirective next = UndoDirectives.create(States.findPendingUndo(state).orElseThrow(), state);
+        assertThat(next.getUndo()).isEqualTo(abortedId);
+        assertThat(next.getStep()).isEqualTo(UndoStep.UNDO_STEP_ABORT);
+        assertThat(next.getSequence()).isGreaterThan(adopted.getSequence());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, false", "7000, true"})
+    void adoptedSnapshotHasTheLatestTimeOfAnyShard(long secondShardTimeMs, boolean isRefused) {
+        bootstrapCluster();
+        submit(Command.newBuilder()
+                .setAdoptFromShard(CatchUpStatus.newBuilder()
+                        .putSnapshotTimesMs("lost", 5_000)
+                        .addOperations(ShardOperation.newBuilder().setId(1).setRewindTimeMs(6_000))));
+        submit(Command.newBuilder().setSnapshotRecorded("lost"));
+        submit(Command.newBuilder()
+                .setAdoptFromShard(CatchUpStatus.newBuilder().putSnapshotTimesMs("lost", secondShardTimeMs)));
+
+        CoordinatorResponse response = send(createOpening(
+                UNDO_GOAL_COMMIT,
+                Point.newBuilder().setSnapshot("lost").build(),
+                Repair.newBuilder().addCancelledOperations(1).build()));
+
+        assertThat(response.hasFailure()).isEqualTo(isRefused);
+    }
+
     private static UndoDirective.Builder createLostCommit(long undo) {
         return UndoDirective.newBuilder().setUndo(undo).setStep(UndoStep.UNDO_STEP_COMMIT);
     }

@@ -200,7 +200,7 @@ class ForcedRecoveryTest extends UndoFixture {
         call(ControlRequest.newBuilder().setCreateSnapshot("known"));
 
         CatchUpStatus status = call(ControlRequest.newBuilder()
-                        .setCatchUp(CatchUp.newBuilder().putSnapshotTimesMs("known", 1)))
+                        .setCatchUp(CatchUp.newBuilder().putSnapshotTimesMs("known", Long.MAX_VALUE)))
                 .getCatchUp();
 
         assertThat(status.getSnapshotTimesMsMap()).containsOnlyKeys("lost");
