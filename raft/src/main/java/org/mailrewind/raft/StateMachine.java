@@ -126,6 +126,11 @@ public interface StateMachine<A, R> {
         return false;
     }
 
+    /** Returns whether {@link #salvage} must not get a checkpoint's file that differs from its recorded checksum. */
+    default boolean isUsableOnlyIntact(String fileName) {
+        return false;
+    }
+
     /**
      * Replaces the state with a checkpoint, written here or on a peer, whose checksums are verified. The files must
      * stay unchanged, so copy or hard-link them. If the process crashes meanwhile, the next start must find the old

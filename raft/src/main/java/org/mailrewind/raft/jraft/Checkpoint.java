@@ -276,6 +276,19 @@ record Checkpoint(Path directory) {
         }
     }
 
+    /** Deletes the links in {@code staging} to the selected files that differ from the manifest. */
+    void unlinkDamagedFiles(Path staging, Predicate<String> isSelected) throws IOException {
+        for (CheckpointManifest.File file : readManifest().getFilesList()) {
+            if (isSelected.test(file.getName())) {
+                try {
+                    verifyFile(resolveFile(file.getName()), FileChecksum.of(file));
+                } catch (DamagedException _) {
+                    Files.deleteIfExists(staging.resolve(file.getName()));
+                }
+            }
+        }
+    }
+
     /** Creates {@code staging} with hard links to the state machine's existing files, under their original names. */
     void linkFilesInto(Path staging) throws IOException {
         Files.createDirectory(staging);

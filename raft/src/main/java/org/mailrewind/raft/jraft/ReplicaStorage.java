@@ -193,7 +193,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         try {
             Path checkpoint = stageCheckpointIfNewer();
             if (checkpoint != null) {
-                stateMachine.installCheckpoint(checkpoint);
+                installOrSalvageCheckpoint(checkpoint);
             } else if (stateMachine.getAppliedIndex() == 0) {
                 stateMachine.reset();
             }
@@ -202,6 +202,17 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
             throw e;
         } catch (IOException | RuntimeException e) {
             LOG.error("The end of a discarded history is unreadable", e);
+        }
+    }
+
+    private void installOrSalvageCheckpoint(Path checkpoint) throws IOException {
+        try {
+            stateMachine.installCheckpoint(checkpoint);
+        } catch (DiskFullException e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Salvaging the checkpoint of a discarded history, which does not open", e);
+            stateMachine.salvage(checkpoint, _ -> {});
         }
     }
 
@@ -298,6 +309,7 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
         }
         Path staging = directory.clearStagingDirectory();
         checkpoint.get().linkFilesInto(staging);
+        checkpoint.get().unlinkDamagedFiles(staging, stateMachine::isUsableOnlyIntact);
         return staging;
     }
 

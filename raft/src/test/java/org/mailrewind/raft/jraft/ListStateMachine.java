@@ -35,6 +35,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     volatile Throwable openFailure;
 
     volatile boolean hasKeptUnopenedFiles;
+    volatile String[] salvagedFileNames;
     volatile boolean isPromotionAllowed = true;
     final AtomicInteger promotionCheckCount = new AtomicInteger();
 
@@ -115,6 +116,11 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     }
 
     @Override
+    public boolean isUsableOnlyIntact(String fileName) {
+        return !fileName.equals("values");
+    }
+
+    @Override
     public void keepUnopenedFiles() {
         hasKeptUnopenedFiles |= openFailure != null;
     }
@@ -131,6 +137,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     @Override
     public void salvage(Path checkpoint, Replayer replayer) throws IOException {
         if (checkpoint != null) {
+            salvagedFileNames = checkpoint.toFile().list();
             installCheckpoint(checkpoint);
         }
         values.removeIf(value -> value.contains("\0"));

@@ -177,6 +177,22 @@ class MultipleFaultTest {
     }
 
     @Test
+    void salvageOmitsATruncatedFileThatIsUsableOnlyIntact() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        first.state.checkpointPaddingBytes = 10;
+        killWithDamagedCheckpoint(first);
+        second.kill();
+        third.kill();
+        Files.write(first.findFile("state.padding"), new byte[5]);
+        first.startWith(new ListStateMachine());
+        waitForFailure(first, "the damaged data is kept");
+
+        first.group.forceRecover().join();
+
+        assertThat(first.state.salvagedFileNames).containsExactlyInAnyOrder("index", "values");
+    }
+
+    @Test
     void forcedRecoveryKeepsUnopenedFiles() throws IOException {
         startCluster(TestCluster.NO_DEMOTION);
         cluster.nodes.forEach(Node::kill);

@@ -339,6 +339,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     }
 
     @Override
+    public boolean isUsableOnlyIntact(String fileName) {
+        return Database.isManifestFile(fileName);
+    }
+
+    @Override
     public void installCheckpoint(Path directory) throws IOException {
         listener.onStateReplacement();
         shard.close();

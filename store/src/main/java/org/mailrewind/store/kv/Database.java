@@ -100,6 +100,11 @@ public final class Database implements AutoCloseable {
         return Files.exists(path) && listDirectory(path).stream().anyMatch(Database::isDataFile);
     }
 
+    /** A MANIFEST that is truncated at the end of a record opens as an earlier state. {@link #salvage} rebuilds a missing one. */
+    public static boolean isManifestFile(String fileName) {
+        return fileName.startsWith(ManifestFile.NAME_PREFIX);
+    }
+
     static boolean isDataFile(Path file) {
         String name = file.getFileName().toString();
         return name.endsWith(".sst") || name.endsWith(".blob") || BodySegmentFiles.isSegmentFile(file);
