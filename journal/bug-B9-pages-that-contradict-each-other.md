@@ -10,4 +10,31 @@ the keyword limit of an atomic write, the widening of a time, when a repair's fi
 mail that returns unread, a first fetch on a full disk, a `FETCH` that ends with `NO`, unread damage in a healthy cluster, subjects
 in notices, the paths without a token, and the size of the log.
 
-**Left:** nobody has checked every page against the product, and no test does, except for the generated references.
+## Seven pages compared with the product
+
+A model read these pages whole and compared them with the source of commit 27673b2e and one local cluster of it, without TLS.
+No page had every statement confirmed: the last column lists the main gaps.
+
+| Page | Compared with | Not confirmed |
+| --- | --- | --- |
+| `commands.md` | The launcher and most command classes; the option names in `--help` of all 76 commands and groups; a run of each command, `server` with `--check` | `demo` and `bench` did not run, and many options were only read |
+| `configuration.md` | The settings' classes; `server --check` on 13 files | The effect of most settings on a running node |
+| `admin-api.md` | The router, most routes and the limits' constants; 12 paths with each kind of token, body limits, errors, and a key repeated on another node | The waits of 5 and 15 s and the evictions were only read. The cut of header fields in a trace. |
+| `monitoring.md` | `ClusterDiagnosis` and `alerts.yaml`; the alerts' metrics in `/metrics`, except the certificate's; the status without a front-end, without a quorum and behind the fence | No alert was made to fire |
+| `resource-limits.md` | The source only: the constants, and most classes that reserve memory or admit requests | No overload was caused. The estimates of 6 times an email's size and of 700 bytes per change. |
+| `filters.md` | The limits' constants, `FilterEvaluator` and `ScriptDifference`; 27 scripts, each refused or given a delivery | The speed figures, the earlier rules versions and the differences from Dovecot |
+| `protocols.md` | The limits' constants and the SMTP classes; most limits, refusals, repeats and MIME fallbacks over sockets | TLS, LMTP, upgrades and cutovers did not run. The memory figures and the `imaptest` runs. |
+
+Each page needed corrections. The main ones: `cluster resume` needs no coordinator; a read-only token is refused four `GET`
+paths, not three; status 500, a front-end's `/readyz` and the admin port's connection limits were missing; a clock dispute makes
+the cluster unhealthy; five kinds of warning and six alerts' delays were missing; a single reservation can exceed half of the memory budget; a
+literal list of over 256 keywords is refused; `--version` cannot follow a command.
+
+A script checked every relative link and anchor in `README.md`, `CHANGELOG.md`, `docs/` and `journal/`. None was broken.
+
+**The product broke one statement (pages-1),** which stays in `protocols.md`. A `COPY` of 100 messages with 256 long keywords each
+ended with `BYE` and 16 copies in 4 of 5 runs, when all storage nodes were paused for 4 s, 12 to 25 ms after the command. With 520
+such messages it completed in 4 of 4. `ShardClient.isPaged` gave the first page its 50 s only above 500 messages, although a
+page also ends at 1 MiB of keywords.
+
+**Left:** the other pages were not part of this check, and only the generated references have a test that compares a whole page.
