@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -178,10 +179,7 @@ public record MailboxRoutes(Backend backend) {
 
         UnaryOperator<String> hasher =
                 backend.hasReachedLevel3() ? PasswordHashes.createWrappingHasher() : PasswordHashes::toStoredHash;
-        Map<Integer, List<Account>> accountsByShard = accounts.values().parallelStream()
-                .map(account -> account.toBuilder()
-                        .setPasswordHash(hasher.apply(account.getPasswordHash()))
-                        .build())
+        Map<Integer, List<Account>> accountsByShard = hashPasswords(accounts.values(), hasher).stream()
                 .collect(Collectors.groupingBy(
                         account -> backend.findShard(account.getAddress()), TreeMap::new, Collectors.toList()));
         long batchId = Backend.createRequestId(request, 1).getClient();
@@ -197,6 +195,21 @@ public record MailboxRoutes(Backend backend) {
                         Backend.SHARD_TIMEOUT))));
         long createdCount = awaitCreations(request, calls);
         return Json.createObject().put("created", createdCount).put("existing", accounts.size() - createdCount);
+    }
+
+    /** A batch can take minutes, so it must not occupy the common pool, which runs the node's timers and retries. */
+    static List<Account> hashPasswords(Collection<Account> accounts, UnaryOperator<String> hasher) {
+        try (ForkJoinPool pool =
+                new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2))) {
+            return CompletableFuture.supplyAsync(
+                            () -> accounts.parallelStream()
+                                    .map(account -> account.toBuilder()
+                                            .setPasswordHash(hasher.apply(account.getPasswordHash()))
+                                            .build())
+                                    .toList(),
+                            pool)
+                    .join();
+        }
     }
 
     /** A shard can refuse only its own part of a batch, so every address is checked before any is created. */

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.DomainNames;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ScannerFields;
 
@@ -51,7 +52,12 @@ final class Rescanner {
                                 email.listHeaderRecipients().stream().limit(MAX_HEADER_RECIPIENT_COUNT))
                         .distinct()
                         .toList();
-                if (input.hasSeveralRecipients() && possibleRecipients.size() < 2) {
+                if (input.hasSeveralRecipients()
+                        && possibleRecipients.stream()
+                                        .map(Rescanner::normalizeRecipient)
+                                        .distinct()
+                                        .count()
+                                < 2) {
                     throw new UnknownInputException(
                             "it had an unknown recipient, whose settings may have decided the first scan");
                 }
@@ -72,6 +78,14 @@ final class Rescanner {
             }
         }
         return buildAnswer(email, reply, comparison.computeDateDrift());
+    }
+
+    /** Ignores letter case, quoting, the tag and the domain's IDNA spelling. */
+    private static String normalizeRecipient(String address) {
+        int domainStart = address.lastIndexOf('@') + 1;
+        String localPart = address.substring(0, domainStart).replaceAll("\\+[^@]*|[\"\\\\]", "");
+        return (localPart + DomainNames.toAscii(address.substring(domainStart).toLowerCase(Locale.ROOT)))
+                .toLowerCase(Locale.ROOT);
     }
 
     private static ScanAnswer buildAnswer(OriginalEmail email, RspamdReply reply, double dateDrift)

@@ -176,6 +176,14 @@ class RescannerTest {
         assertThat(rescan(stored, reply)).startsWith("X-Spam: Yes|");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Ann@EXAMPLE.org", "ann+tag@example.org"})
+    void anotherSpellingIsNoSecondRecipient(String address) {
+        mtaName = "mx (Postfix)";
+        assertThatThrownBy(() -> rescan("To: " + address + "|" + RESULT + "||", SPAM))
+                .hasMessageContaining("unknown recipient");
+    }
+
     @Test
     void spamWithoutExtendedFieldsFollowsTheCorrectedScanner() throws Exception {
         assertThat(rescan("A: b|X-Spam: Yes||", _ -> getPostedContent().contains("X-Spam") ? SPAM : HAM))
