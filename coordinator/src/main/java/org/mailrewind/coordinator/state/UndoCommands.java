@@ -163,8 +163,11 @@ final class UndoCommands {
         boolean followsAbort = earlier.getState() == UndoState.UNDO_STATE_ABORTED
                 && earlier.getError().isEmpty()
                 && undo.getOrigin().getTimeMs() - earlier.getFinishedMs() < REPLACEMENT_PERIOD.toMillis();
+        // A revision replaces the record of the previous author, who may be the sender.
         boolean repairedBySender = !origin.getClientSession().isEmpty()
-                && origin.getClientSession().equals(earlier.getRepairOrigin().getClientSession());
+                && (origin.getClientSession().equals(earlier.getRepairOrigin().getClientSession())
+                        || (earlier.getRepairRevised()
+                                && !undo.getRepairOrigin().getClientSession().isEmpty()));
         return earlier.getId() != undo.getId() && (followsAbort || repairedBySender);
     }
 

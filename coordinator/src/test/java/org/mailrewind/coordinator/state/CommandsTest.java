@@ -696,13 +696,22 @@ class CommandsTest {
         submit(createCommit(aborts ? getUndo().getRepairRevision() : 0));
     }
 
-    @Test
-    void authorOfACommittedUndoNeedsARevisionForTheRepairOfAnotherSession() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void authorOfACommittedUndoNeedsARevisionForTheRepairOfAnotherSession(boolean revised) {
         bootstrapCluster();
         Origin first = Origin.newBuilder().setClientSession("first").build();
         Origin second = Origin.newBuilder().setClientSession("second").build();
         submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setOrigin(first));
         endAllSteps();
+        if (revised) {
+            Command.Builder revision = createChange(UNDO_ACTION_REPAIR).setOrigin(second);
+            revision.getChangeUndoBuilder().setRepair(FILTER_REPAIR);
+            submit(revision);
+            endAllSteps();
+            submit(createChange(UNDO_ACTION_REPLAY));
+            endAllSteps();
+        }
         submit(createCommit(0).setOrigin(second));
         endAllSteps();
         submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setOrigin(second));
