@@ -8,7 +8,7 @@ An earlier lead had the same effect: after an import had stopped at the quota, t
 **Cause.** The folder took the source's UIDVALIDITY at once, but its UIDNEXT only at the end, and a backup's UIDNEXT is out of date.
 
 **Fix.** With the UIDVALIDITY, the folder stores `reservedUidNext` (feature level 3). Only imported messages get lower UIDs, and the
-end of the import skips the rest. For an export it lies a random 2^20 to 2^21 above the backup's UIDNEXT, so that two restores differ too.
+end of the import skips the rest. For an export it lies at least 2^20 above the backup's UIDNEXT; a random count caused export-1.
 Raising UIDNEXT at the quota was rejected: it brings back spool-2, and misses an interrupted import.
 
 **Test.** `BackupIT.restoreSkipsTheUidsThatFollowedTheExport` and `newMailAfterAnUnfinishedImportGetsNoUidOfTheSource` failed without the fix.

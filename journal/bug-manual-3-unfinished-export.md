@@ -7,6 +7,6 @@
 **Cause.** The UID lists get their entries at the end of an export, so no file counted as missing.
 
 **Fix.** An export writes `mailrewind-source` first and `subscriptions` last. An import lists a directory with only the former as a failure.
-An interrupted later export leaves the previous one complete. An interrupted export of release 0.2.0 has neither file, and is not recognized.
+An interrupted later export leaves the previous one complete. An interrupted export of release 0.2.0 has neither file, which was export-4.
 
 **Test.** `BackupIT.importReportsAnUnfinishedFirstExport` failed without the fix. `operator/restore_accepts_unfinished_export` passes.

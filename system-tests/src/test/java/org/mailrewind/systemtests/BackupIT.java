@@ -644,6 +644,62 @@ class BackupIT {
     }
 
     @Test
+    void laterRestoreSkipsMoreUids() throws Exception {
+        exportMailbox();
+        long ageSeconds = 10_000_000;
+        writeSourceFile("mailrewind-time", Long.toString(System.currentTimeMillis() / 1000 - ageSeconds));
+        String restoredAddress = CLUSTER.takeUnusedMailbox();
+
+        importBackup(restoredAddress);
+        uploadEmail(restoredAddress, "INBOX", "new");
+
+        assertThat(listMessages(restoredAddress).getFirst().uid()).isGreaterThan(ageSeconds);
+    }
+
+    @Test
+    void importOfAnEmptyMaildirSkipsNoUids() throws Exception {
+        writeSourceFile("dovecot-uidlist", "3 V7 N1\n");
+        importBackup(address);
+        append("INBOX", createEmail("new"));
+
+        assertThat(listMessages(address)).extracting(Message::uid).containsExactly(1L);
+    }
+
+    @Test
+    void importReportsAnUnfinishedExportOfRelease02() throws Exception {
+        String email = createEmail("invoice");
+        writeSourceFile("cur/1.M1U1.mailrewind,S=" + email.length() + ":2,", email);
+
+        assertThat(importBackup(address).path("failures").toString()).contains("has not finished");
+    }
+
+    @Test
+    void backupsDoNotNest() throws Exception {
+        new MaildirExporter(directClient, CLUSTER.takeUnusedMailbox(), createProgressBar())
+                .exportMailbox(backup.resolve("ann"));
+
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+        assertThatThrownBy(() -> importBackup(address)).hasMessageContaining("another export");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupOfRelease02NeedsTheUidValidityButNotTheEmailIds(boolean sharesUidValidity) throws Exception {
+        append("INBOX", createEmail("welcome"));
+        exportMailbox();
+        Files.delete(backup.resolve("mailrewind-source"));
+        String uidList = Files.readString(backup.resolve("dovecot-uidlist"));
+
+        if (sharesUidValidity) {
+            writeSourceFile("dovecot-uidlist", uidList.replace(".M", ".Mf"));
+            assertThat(exportMailbox().path("failures")).isEmpty();
+        } else {
+            writeSourceFile("dovecot-uidlist", uidList.replaceFirst("V\\d+", "V7"));
+            assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+        }
+    }
+
+    @Test
     void importFindsMailThatAClientMovedByAppend() throws Exception {
         append("INBOX \"04-Jan-2021 10:00:00 +0000\"", createEmail("invoice"));
         exportMailbox();

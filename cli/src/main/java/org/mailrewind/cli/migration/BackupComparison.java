@@ -64,6 +64,7 @@ final class BackupComparison {
         UidList uidList = readUidList(folderName);
         boolean sharesUidValidity =
                 uidList.uidValidity() == folder.path("uid_validity").asLong();
+        hasMismatch |= folderName.equals(FolderNames.INBOX) && uidList.uidValidity() != 0 && !sharesUidValidity;
         if (sharesUidValidity) {
             sharesInboxUidValidity |= folderName.equals(FolderNames.INBOX);
             hasMismatch |= uidList.uidNext() > folder.path("uid_next").asLong();
@@ -83,8 +84,13 @@ final class BackupComparison {
                 EmailKey email = new EmailKey(
                         message.path("email_id").asText(),
                         message.path("size_bytes").asLong());
-                hasMismatch |= uid < listedUidNext && !email.equals(listedEmails.get(uid));
-                compareEmail(email);
+                // An earlier release restores a deleted folder with its UIDs, but with new email ids.
+                EmailKey exported = uid < listedUidNext ? listedEmails.get(uid) : email;
+                if (exported == null || exported.sizeBytes() != email.sizeBytes()) {
+                    hasMismatch = true;
+                } else {
+                    compareEmail(email, exported);
+                }
             }
         });
     }
@@ -101,8 +107,8 @@ final class BackupComparison {
         }
     }
 
-    private void compareEmail(EmailKey email) throws IOException, InterruptedException {
-        Path file = completeFiles.get(email);
+    private void compareEmail(EmailKey email, EmailKey exported) throws IOException, InterruptedException {
+        Path file = completeFiles.get(exported);
         if (file != null && comparedEmailCount < MAX_COMPARED_EMAIL_COUNT) {
             byte[] stored =
                     listing.client().download(Resource.of("mailboxes", listing.address(), "emails", email.emailId()));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +37,8 @@ public final class Importer {
 
     /** More UIDs than a folder uses between its export and the loss of its cluster. */
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
+
+    private static final long SKIPPED_UIDS_PER_SECOND = 4;
 
     private enum Outcome {
         IMPORTED,
@@ -78,7 +80,6 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
-        boolean mayBeExport = mayBeExport(folders);
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -97,7 +98,7 @@ public final class Importer {
                         folder,
                         messages,
                         selectUidValidity(folder, renamedFolders),
-                        chooseReservedUidNext(folder, mayBeExport),
+                        chooseReservedUidNext(folder),
                         matches);
                 folderCount++;
             }
@@ -145,12 +146,15 @@ public final class Importer {
 
     /**
      * Returns a UID above those that the source has used. An exported folder stays in use, and so does an earlier
-     * restoration of it, which the random count avoids.
+     * restoration of it, so the skipped count grows with the age of the export.
      */
-    private static long chooseReservedUidNext(SourceFolder folder, boolean mayBeExport) {
-        long skippedCount = mayBeExport
-                ? ThreadLocalRandom.current().nextLong(MIN_SKIPPED_UID_COUNT, 2 * MIN_SKIPPED_UID_COUNT)
-                : 0;
+    private static long chooseReservedUidNext(SourceFolder folder) {
+        Instant exportTime = folder.exportTime();
+        if (exportTime == null) {
+            return folder.uidNext();
+        }
+        long ageSeconds = Math.max(0, ChronoUnit.SECONDS.between(exportTime, Instant.now()));
+        long skippedCount = MIN_SKIPPED_UID_COUNT + ageSeconds * SKIPPED_UIDS_PER_SECOND;
         return folder.uidNext() + Math.min(skippedCount, (FolderNames.MAX_IMPORTED_UID - folder.uidNext()) / 8);
     }
 

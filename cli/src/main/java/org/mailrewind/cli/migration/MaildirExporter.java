@@ -114,6 +114,7 @@ public final class MaildirExporter {
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
                 .collect(Collectors.joining("", MaildirFormat.SUBSCRIPTIONS_HEADER + "\n\n", ""));
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
+            writer.writeControlFile(MaildirFormat.TIME_FILE, Instant.now().getEpochSecond() + "\n");
             writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
         }
         long messageCount = foldersByDirectory.values().stream()
@@ -168,6 +169,11 @@ public final class MaildirExporter {
     /** An export would replace another server's UID lists, and add a second file for each of its messages. */
     private static void checkHoldsOnlyExportedMail(Path root) throws IOException {
         for (Path directory : listReadableDirectories(root)) {
+            if (!directory.equals(root)
+                    && (Files.exists(directory.resolve(MaildirFormat.SOURCE_FILE))
+                            || Files.isRegularFile(directory.resolve(MaildirFormat.SUBSCRIPTIONS_FILE)))) {
+                throw new IOException(root + " holds another Maildir, " + directory + "; export into a new directory");
+            }
             for (Path file : MaildirFormat.listMessageFiles(directory)) {
                 if (MaildirFormat.findExportedName(
                                 MaildirFormat.getBaseName(file.getFileName().toString()))

@@ -41,6 +41,9 @@ final class MaildirFormat {
     /** Lists the subdirectories that hold exported folders, including removed ones. */
     static final String FOLDER_LIST_FILE = "mailrewind-folders";
 
+    /** Holds the time of the last export, in seconds since 1970. */
+    static final String TIME_FILE = "mailrewind-time";
+
     /** Names the mailbox and the installation whose email ids the base names hold. */
     static final String SOURCE_FILE = "mailrewind-source";
 

@@ -33,6 +33,9 @@ public final class MaildirReader {
 
     private static final int MAX_LISTING_COUNT = 10;
 
+    /** For an export of an earlier release. Any constant lets a later restore skip more UIDs than an earlier one. */
+    private static final Instant DEFAULT_EXPORT_TIME = Instant.parse("2026-01-01T00:00:00Z");
+
     interface Listing {
         List<SourceFolder> listFolders() throws IOException;
     }
@@ -111,14 +114,22 @@ public final class MaildirReader {
                                 + MaildirFormat.FOLDER_LIST_FILE + " names it; the backup is incomplete")));
             }
         }
-        // An export writes the source file first and the subscriptions last.
-        if (subscriptions == null && Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE))) {
+        boolean hasSourceFile = Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE));
+        boolean isExport = hasSourceFile || folders.stream().anyMatch(MaildirReader::hasExportedFile);
+        // Every release writes the subscriptions last. A copy writes the files in any order.
+        if (isExport
+                && (subscriptions == null
+                        || Files.notExists(tree.root().resolve(MaildirFormat.UID_LIST_FILE))
+                        || (hasSourceFile && Files.notExists(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE)))
+                        || folders.stream()
+                                .anyMatch(folder -> folder.kind() == Kind.PRESENT
+                                        && folder.uidValidity() == 0
+                                        && hasExportedFile(folder)))) {
             folders.add(createEmptyFolder(
                     FolderNames.INBOX,
                     Kind.UNREADABLE,
                     List.of("the export or copy into " + tree.root()
-                            + " has not finished, so mail of any folder may be missing: it lacks the file "
-                            + MaildirFormat.SUBSCRIPTIONS_FILE)));
+                            + " has not finished, so mail of any folder may be missing: it lacks a control file")));
         }
         if (subscriptions != null) {
             Set<String> names = new TreeSet<>(subscriptions);
@@ -127,7 +138,29 @@ public final class MaildirReader {
                     .forEach(folder -> names.remove(folder.name()));
             names.forEach(name -> folders.add(createEmptyFolder(name, Kind.SUBSCRIPTION, List.of())));
         }
+        // An earlier release's export of an empty mailbox differs from Dovecot's Maildir only in Dovecot's own files.
+        boolean mayBeEmptyExport =
+                folders.stream().allMatch(folder -> folder.messages().isEmpty())
+                        && tree.directories().size() >= FolderNames.PERMANENT.size()
+                        && Files.exists(tree.root().resolve(MaildirFormat.SUBSCRIPTIONS_FILE))
+                        && Files.notExists(tree.root().resolve("dovecot-uidvalidity"));
+        if (isExport || mayBeEmptyExport) {
+            Instant exportTime = readExportTime(tree.root());
+            folders.replaceAll(folder -> folder.withExportTime(exportTime));
+        }
         return folders;
+    }
+
+    private static boolean hasExportedFile(SourceFolder folder) {
+        return folder.messages().stream().anyMatch(message -> message.exportedEmailId() != null);
+    }
+
+    private static Instant readExportTime(Path root) throws IOException {
+        return MaildirFormat.readControlFile(root.resolve(MaildirFormat.TIME_FILE)).stream()
+                .filter(line -> line.matches("\\d{1,12}"))
+                .map(line -> Instant.ofEpochSecond(Long.parseLong(line)))
+                .findFirst()
+                .orElse(DEFAULT_EXPORT_TIME);
     }
 
     private static SourceFolder createEmptyFolder(String name, Kind kind, List<String> warnings) {

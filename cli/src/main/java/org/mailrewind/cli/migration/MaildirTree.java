@@ -43,6 +43,12 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
             throw new IOException(start + " is not a Maildir: it has no cur or new directory");
         }
         Path root = findRoot(start, directories);
+        for (Path directory : directories) {
+            if (!directory.equals(root) && Files.exists(directory.resolve(MaildirFormat.SOURCE_FILE))) {
+                throw new IOException(
+                        root + " holds another export, " + directory + "; move it elsewhere, and import again");
+            }
+        }
         return new MaildirTree(
                 root,
                 directories,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uidValidity 0 if the source has no UIDs
  * @param messages those with a UID first, in ascending order
  * @param warnings what the source has and the import does not keep, or why an {@link Kind#UNREADABLE} folder is so
+ * @param exportTime null unless {@code mailbox export} wrote the source
  */
 public record SourceFolder(
         String name,
@@ -20,7 +21,23 @@ public record SourceFolder(
         long uidNext,
         boolean subscribed,
         List<Message> messages,
-        List<String> warnings) {
+        List<String> warnings,
+        @Nullable Instant exportTime) {
+    public SourceFolder(
+            String name,
+            Kind kind,
+            long uidValidity,
+            long uidNext,
+            boolean subscribed,
+            List<Message> messages,
+            List<String> warnings) {
+        this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, null);
+    }
+
+    SourceFolder withExportTime(Instant time) {
+        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, time);
+    }
+
     /** What the source has under the folder's name. */
     public enum Kind {
         PRESENT,

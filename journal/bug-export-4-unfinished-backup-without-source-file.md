@@ -1,0 +1,12 @@
+# An unfinished backup without a source file was accepted (export-4)
+
+**Found by** an independent tester (a model), area backups.
+
+**How it showed.** The import of a killed export of release 0.1.0, or of a truncated archive, exited with 0.
+
+**Cause.** The fix of manual-3 needed `mailrewind-source`.
+
+**Fix.** Exported file names identify a backup too. It is incomplete without `subscriptions`, a UID list or, beside a source file, the folder list.
+
+**Test.** `BackupIT.importReportsAnUnfinishedExportOfRelease02` failed without the fix.
+`operator/restore_accepts_unfinished_backup_without_source_file` passes.
