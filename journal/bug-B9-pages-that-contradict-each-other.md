@@ -20,9 +20,9 @@ No page had every statement confirmed: the last column lists the main gaps.
 | `commands.md` | The launcher and most command classes; the option names in `--help` of all 76 commands and groups; a run of each command, `server` with `--check` | `demo` and `bench` did not run, and many options were only read |
 | `configuration.md` | The settings' classes; `server --check` on 13 files | The effect of most settings on a running node |
 | `admin-api.md` | The router, most routes and the limits' constants; 12 paths with each kind of token, body limits, errors, and a key repeated on another node | The waits of 5 and 15 s and the evictions were only read. The cut of header fields in a trace. |
-| `monitoring.md` | `ClusterDiagnosis` and `alerts.yaml`; the alerts' metrics in `/metrics`, except the certificate's; the status without a front-end, without a quorum and behind the fence | No alert was made to fire |
+| `monitoring.md` | `ClusterDiagnosis` and `alerts.yaml`; the alerts' metrics in `/metrics`, except the certificate's; the status with a stopped front-end, without a quorum and behind the fence | No alert was made to fire |
 | `resource-limits.md` | The source only: the constants, and most classes that reserve memory or admit requests | No overload was caused. The estimates of 6 times an email's size and of 700 bytes per change. |
-| `filters.md` | The limits' constants, `FilterEvaluator` and `ScriptDifference`; 27 scripts, each refused or given a delivery | The speed figures, the earlier rules versions and the differences from Dovecot |
+| `filters.md` | The limits' constants, `FilterEvaluator` and `ScriptDifference`; 30 cases, each a script that was refused or given a delivery | The speed figures, the earlier rules versions and the differences from Dovecot |
 | `protocols.md` | The limits' constants and the SMTP classes; most limits, refusals, repeats and MIME fallbacks over sockets | TLS, LMTP, upgrades and cutovers did not run. The memory figures and the `imaptest` runs. |
 
 Each page needed corrections. The main ones: `cluster resume` needs no coordinator; a read-only token is refused four `GET`
