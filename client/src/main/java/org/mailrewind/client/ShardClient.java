@@ -229,7 +229,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     }
 
     private static boolean isPaged(Selection selection) {
-        return selection.getResumed() || UidSet.fromProto(selection.getUids()).size() > PAGE_MESSAGE_COUNT;
+        return selection.getResumed() || UidSet.fromProto(selection.getUids()).size() > MIN_PAGE_MESSAGE_COUNT;
     }
 
     private static boolean isWrite(MailboxRequest request) {

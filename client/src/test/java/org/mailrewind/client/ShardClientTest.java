@@ -64,14 +64,14 @@ class ShardClientTest {
     @Test
     void pagesOfACopyOutlastTheTimeoutOfOtherWrites() {
         setLevel(FeatureLevel.LATEST);
-        CompletableFuture<?> firstPage = startCopy(MailboxClient.PAGE_MESSAGE_COUNT + 1, false);
+        CompletableFuture<?> firstPage = startCopy(MailboxClient.MIN_PAGE_MESSAGE_COUNT + 1, false);
         CompletableFuture<?> lastPage = startCopy(1, true);
         rpc.sentCalls
                 .getLast()
                 .response()
                 .completeExceptionally(new RpcException(RpcException.Reason.UNREACHABLE, "down"));
 
-        assertThat(startCopy(MailboxClient.PAGE_MESSAGE_COUNT, false))
+        assertThat(startCopy(MailboxClient.MIN_PAGE_MESSAGE_COUNT, false))
                 .failsWithin(Duration.ofMinutes(1))
                 .withThrowableThat()
                 .withCauseInstanceOf(UnavailableException.class);
