@@ -10,3 +10,6 @@
 
 **Test.** `BackupIT.importReportsAnUnfinishedExportOfRelease02` failed without the fix.
 `operator/restore_accepts_unfinished_backup_without_source_file` passes.
+
+**A regression.** The mail that a discarded replica keeps has exported names and no control files, so its import exited with 1 in
+`recovery/kept_mail_differs_from_lost_mail`. The file `mailrewind-kept` now marks such a Maildir.

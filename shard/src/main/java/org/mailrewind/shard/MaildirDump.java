@@ -32,6 +32,10 @@ final class MaildirDump {
     private static final Logger LOG = LoggerFactory.getLogger(MaildirDump.class);
     private static final int ACCOUNT_PAGE_SIZE = 1024;
     private static final String DISCARDED_SUFFIX = ".discarded";
+
+    /** Tells an import that the Maildir is complete without the control files of an export. */
+    private static final String KEPT_MARKER_FILE = "mailrewind-kept";
+
     private static final int MAX_FILE_NAME_LENGTH = 255;
 
     private final Path root;
@@ -117,6 +121,10 @@ final class MaildirDump {
             long freeBytes = Files.getFileStore(directory).getUsableSpace();
             if (freeBytes - email.sizeBytes() < minFreeBytes) {
                 throw new IOException("only " + freeBytes + " bytes are free for the mail that is kept in " + root);
+            }
+            if (Files.notExists(maildir.resolve(KEPT_MARKER_FILE))) {
+                Files.createFile(maildir.resolve(KEPT_MARKER_FILE));
+                DurableFiles.sync(maildir);
             }
             Path messages = directory.resolve("cur");
             Path temporary = directory.resolve(".unfinished");

@@ -671,6 +671,9 @@ class BackupIT {
         writeSourceFile("cur/1.M1U1.mailrewind,S=" + email.length() + ":2,", email);
 
         assertThat(importBackup(address).path("failures").toString()).contains("has not finished");
+
+        writeSourceFile("mailrewind-kept", "");
+        assertThat(importBackup(address).path("failures")).isEmpty();
     }
 
     @Test

@@ -44,6 +44,9 @@ final class MaildirFormat {
     /** Holds the time of the last export, in seconds since 1970. */
     static final String TIME_FILE = "mailrewind-time";
 
+    /** Marks the mail that a discarded replica has kept, which has exported names but no control files. */
+    static final String KEPT_MARKER_FILE = "mailrewind-kept";
+
     /** Names the mailbox and the installation whose email ids the base names hold. */
     static final String SOURCE_FILE = "mailrewind-source";
 

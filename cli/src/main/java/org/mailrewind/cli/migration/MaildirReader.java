@@ -118,6 +118,7 @@ public final class MaildirReader {
         boolean isExport = hasSourceFile || folders.stream().anyMatch(MaildirReader::hasExportedFile);
         // Every release writes the subscriptions last. A copy writes the files in any order.
         if (isExport
+                && Files.notExists(tree.root().resolve(MaildirFormat.KEPT_MARKER_FILE))
                 && (subscriptions == null
                         || Files.notExists(tree.root().resolve(MaildirFormat.UID_LIST_FILE))
                         || (hasSourceFile && Files.notExists(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE)))
