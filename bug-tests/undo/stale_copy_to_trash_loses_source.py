@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A forwarded COPY to Trash and deletion lose the source of a deleted forwarded copy (pending-1).
+
+Trigger: after the cutover of the repair, a client copies unread misfiled mail from its old UID in Junk to Work and empties Work.
+It moves the old UID to Trash with COPY, STORE and EXPUNGE, and empties Trash. In the control the cutover follows these commands.
+Expected: the email stays in INBOX, as it does with MOVE. By rule 6, "that source no longer counts as copied".
+Got: the email is in no folder.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from misfiled_mail import DELETE_ALL, deliver_misfiled_mail, list_folders
+from undo_support import Cluster, run_script
+
+
+def check(cluster: Cluster, is_control: bool) -> str | None:
+    rewind_point, _, session = deliver_misfiled_mail(cluster, 1)
+    if not is_control:
+        cluster.run_undo(rewind_point, filter="keep;")
+    session.execute_commands("UID COPY 1 Work", "SELECT Work", *DELETE_ALL)
+    session.execute_commands("SELECT Junk", "UID COPY 1 Trash", r"UID STORE 1 +FLAGS (\Deleted)", "UID EXPUNGE 1")
+    session.execute_commands("SELECT Trash", *DELETE_ALL)
+    if is_control:
+        cluster.run_undo(rewind_point, filter="keep;")
+    folders = list_folders(cluster)
+    return None if folders == ["INBOX"] else f"the email is in {folders}"
+
+
+run_script(check, __doc__, 24200)
