@@ -11,3 +11,6 @@ Both ran on 70d3f0fd. `control`, `campaign --seed 7 --minutes 6` and all 322 cas
 `check_history.py` also failed IMP-2, ADM-6 and P4 when a follow-up notice took over its predecessor's flags, which is documented, and ADM-6
 after a write to a notice that had just been replaced. It now follows those replacements. On a record of 24,549 deliveries, 8 faults and 13 undos,
 the old checker reported all three and the new one nothing. It reported each of the 23 alterations of `alter_record.py`.
+
+On c4e748f3, each of the 13 seeded bugs failed its run. `recent-mailbox-skipped` now fails earlier, as `UNDO_COMPLETES_OR_ABORTS`, because the product
+refuses a `--cancel-client` that matches no write. `damaged-body-served` was reported as `REPLICAS_AGREE` alone.

@@ -23,7 +23,7 @@ For replay-6, the fix of replay-2 is not enough for a reverted revert. Searching
   A pending return now keeps its folder.
 
 That generator also leaves an email twice in INBOX if its source has `\Deleted` and awaits the expunge, as trash-1 requires. In one history, two copies
-that a cancelled move had put into different groups both returned.
+of one source both returned, which fits [pending-2](bug-pending-1-to-6-forwarded-returns.md).
 
 **Cost.** Mail that was read before the cutover, moved through its old UID and then expunged in place returns once. The removal of a group's last
 message records up to 32 more ids.

@@ -28,6 +28,7 @@ It was [needed as well](bug-replay-2-to-7-pending-returns.md).
 **Cost.** In a mailbox that has had an undo, a verb reads one more row per message; that was not timed. Unopened misfiled mail that is expunged in Archive returns once.
 
 **Tests.** `ReturnFoldersTest`, `RetentionTest.followUpOmitsReclaimedEmails`, the scripts above and the two of L1, which exit with 0, and `UndoPropertyTest`, whose model keeps pending returns per timeline. Its model-free loss check does not know them.
+Nine cases of `ReturnFoldersTest`, and that of `RetentionTest`, failed without the fix.
 
 **The fault checker became looser with the fix of L1,** by the same tester's reading. It allowed the
 return but never required it, allowed it after a revert, left follow-up notices out of its count, content and identity checks,

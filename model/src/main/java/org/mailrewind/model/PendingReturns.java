@@ -72,7 +72,10 @@ public final class PendingReturns {
                 String destination = verb.hasCopy()
                         ? verb.getCopy().getDestination()
                         : verb.getAppend().getFolder();
-                putCopy(position, index, verb, applyTransfer(named, destination, findMessage, lastUndo));
+                PendingReturn source = applyTransfer(named, destination, findMessage, lastUndo);
+                if (!isUnprotectedForwardedCopy(named, source, destination)) {
+                    putCopy(position, index, verb, source);
+                }
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);
             }
@@ -170,6 +173,15 @@ public final class PendingReturns {
             clearFolder(id);
         }
         return getEntry(id);
+    }
+
+    /** Such a copy joins no group, or it would stand in for a source that gets a return folder later. */
+    private static boolean isUnprotectedForwardedCopy(NamedMessage named, PendingReturn source, String destination) {
+        return named.getForwarded()
+                && DisposalFolders.contains(destination, RulesVersion.V3)
+                && source.getFolder().isEmpty()
+                // Otherwise the copy has a live row, which this timeline must overwrite.
+                && named.getPendingReturn().getFolder().isEmpty();
     }
 
     private void putCopy(long position, int ordinal, Verb verb, PendingReturn source) {

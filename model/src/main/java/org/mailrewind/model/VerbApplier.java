@@ -387,7 +387,7 @@ public final class VerbApplier {
     /** Rule 5: stores the source, and returns {@code copy} with what it inherits. */
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
-        Message result = protection.inheritFromSource(copy, source, named);
+        Message result = protection.inheritFromSource(copy, source, clearRevertedForwarding(named));
         if (version.isAtLeast(RulesVersion.V3) && marks.returnFolders.containsKey(copy.id())) {
             marks.addCopy(copy.id(), source.id());
             if (marks.isUpgraded(source.emailId())) {
@@ -418,9 +418,16 @@ public final class VerbApplier {
             if (isDeletion) {
                 recordDeletion(message);
             }
-            protection.assignReturnFolder(message.id(), message, named, destination);
+            protection.assignReturnFolder(message.id(), message, clearRevertedForwarding(named), destination);
             state.putMessage(moveTo(message, rules.chooseMoveDestination(message, named, destination)));
         }
+    }
+
+    /** Rule 4: a forwarded verb after a reverted undo sets a return folder, because a later Cutover can list it. */
+    private NamedMessage clearRevertedForwarding(NamedMessage named) {
+        return named.getUnderVersion3() && isReverted.test(state.getLastUndo())
+                ? named.toBuilder().clearForwarded().build()
+                : named;
     }
 
     void expunge(Verb verb) {

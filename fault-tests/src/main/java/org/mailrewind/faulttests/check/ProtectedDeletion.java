@@ -178,7 +178,9 @@ record ProtectedDeletion(
 
     /** @param end a revert after this interval does not count */
     private boolean mustLoseReturnFolder(Interval end) {
-        return mustBeForwarded()
+        return (mustBeForwarded()
+                        && !(mayMoveUnderVersion3()
+                                && mayHaveCutover(junkListing, getMove(), undo -> mayBeRevertedBefore(undo, end))))
                 || mustBeClearedByEarlierVersion()
                 || mustHaveCutover(
                         junkListing,

@@ -103,7 +103,7 @@ final class MessageCommands {
                     .setOperation(request.getOperation())
                     .setFlags(request.getFlags())
                     .setSplit(split);
-            applySetFlags(request, setFlags, named);
+            applySetFlags(request, setFlags, guardsDeletion ? new ReturnFolders(log).guardDeletedFlag(named) : named);
         }
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);

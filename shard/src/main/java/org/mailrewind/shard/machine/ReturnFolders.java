@@ -84,6 +84,17 @@ final class ReturnFolders {
                 .toList();
     }
 
+    /** Like {@link #guardMove}, for a forwarded write that adds \Deleted. */
+    List<Selected> guardDeletedFlag(List<Selected> selection) {
+        Set<MessageId> selectedIds = collectIds(selection);
+        return selection.stream()
+                .map(selected -> !Flags.hasAny(selected.message().flags(), Flags.DELETED)
+                                && isSourceWithoutCopy(selected, selectedIds)
+                        ? selected.withSkippedDeletion()
+                        : selected)
+                .toList();
+    }
+
     private boolean isSourceWithoutCopy(Selected selected, Set<MessageId> selectedIds) {
         PendingReturn row = selected.redirect() == null
                 ? null

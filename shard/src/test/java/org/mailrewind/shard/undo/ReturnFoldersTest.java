@@ -309,6 +309,46 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @Test
+    void forwardedDeletionSkipsTheSourceOfADeletedCopy() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.copy(selectRetiredUid(), TRASH));
+        emptyFolder(TRASH);
+
+        call(Requests.copy(selectRetiredUid(), "Trash"));
+        call(Requests.addFlags(selectRetiredUid(), "\\Deleted"));
+        call(Requests.expunge(selectRetiredUid()));
+        emptyFolder("Trash");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void redoRestoresForwardedMailMovedToTrashAfterTheRevert() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(selectRetiredUid(), TRASH));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        call(Requests.move(selectAll(TRASH), "Trash"));
+        emptyFolder("Trash");
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void forwardedCopyToTrashWithoutAPendingReturnJoinsNoGroup() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.copy(selectRetiredUid(), "Trash"));
+        call(Requests.move(selectRetiredUid(), TRASH));
+        call(Requests.move(selectAll("Trash"), "Archive"));
+        runUndo(Repair.newBuilder());
+
+        List.of(TRASH, "Archive").forEach(this::emptyFolder);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

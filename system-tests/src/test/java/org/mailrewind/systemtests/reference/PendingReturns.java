@@ -94,16 +94,27 @@ public final class PendingReturns {
                 .toList();
     }
 
-    /** Returns the sources of forwarded copies that a live move of {@code messages} skips, because no copy remains. */
-    List<MessageKey> listSkippedSources(List<Named> messages, String destination) {
+    /** Returns the sources of forwarded copies that a live deletion of {@code messages} skips, because no copy remains. */
+    List<MessageKey> listSkippedSources(List<Named> messages, Verb verb) {
         List<MessageKey> moved = messages.stream().map(Named::key).toList();
         return messages.stream()
-                .filter(message -> message.forwardingVersion() >= 3 && DISPOSAL_FOLDERS.contains(destination))
+                .filter(message -> message.forwardingVersion() >= 3 && isNewDeletion(verb, message.key()))
                 .map(Named::key)
                 .filter(key -> returns.containsKey(key)
                         && timeline.isCopiedWhileDisplaced(key)
                         && !hasRemainingMessage(listOthersInGroup(key, moved), key))
                 .toList();
+    }
+
+    private boolean isNewDeletion(Verb verb, MessageKey key) {
+        return switch (verb) {
+            case Verb.Move(String destination) -> DISPOSAL_FOLDERS.contains(destination);
+            case Verb.SetFlags write ->
+                write.operation() != Verb.FlagOperation.REMOVE
+                        && write.flags().contains(Placement.DELETED)
+                        && !timeline.messages.get(key).flags().contains(Placement.DELETED);
+            default -> false;
+        };
     }
 
     void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
@@ -119,7 +130,11 @@ public final class PendingReturns {
 
     private void applyCopy(Named source, String destination, MessageKey copyKey) {
         applyTransfer(source, destination);
-        inheritReturn(source.key(), copyKey);
+        if (source.forwardingVersion() < 3
+                || !DISPOSAL_FOLDERS.contains(destination)
+                || returns.containsKey(source.key())) {
+            inheritReturn(source.key(), copyKey);
+        }
     }
 
     private void applyTransfer(Named message, String destination) {

@@ -189,9 +189,7 @@ public final class ReferenceMailbox {
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
-        if (verb instanceof Verb.Move(String destination)) {
-            entry.skipped().addAll(live.pendingReturns.listSkippedSources(messages, destination));
-        }
+        entry.skipped().addAll(live.pendingReturns.listSkippedSources(messages, verb));
         return applyLive(entry);
     }
 

@@ -563,7 +563,9 @@ final class Timeline {
 
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
-        boolean setsNone = source.forwardingVersion() >= 2 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
+        boolean setsNone = source.forwardingVersion() >= 2
+                && !(source.forwardingVersion() >= 3 && revertedUndos.contains(lastUndo))
+                && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
         if (folder != null
