@@ -87,7 +87,8 @@ public final class VerbApplier {
     /** Applies the verb under {@code upgradedRulesVersion} to the emails of {@link ReplayMarks#upgradeEmail}. */
     public void apply(HistoryRecordOrBuilder record, RulesVersion rulesVersion, RulesVersion upgradedRulesVersion) {
         beginVerb(record, rulesVersion, upgradedRulesVersion);
-        marks.pendingReturns.applyVerb(position, record.getVerb(), state::getMessage, state.getLastUndo());
+        marks.pendingReturns.applyVerb(
+                position, record.getVerb(), this::findMessageWithoutReturnFolder, state.getLastUndo());
         namedSecondMessageIds.clear();
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
@@ -162,6 +163,11 @@ public final class VerbApplier {
         verbVersion = rulesVersion;
         upgradedVersion = upgradedRulesVersion;
         protection.beginVerb(record.getTimeMs());
+    }
+
+    /** A forwarded verb passes on a return folder, so it must not give the message another as its pending return. */
+    private @Nullable Message findMessageWithoutReturnFolder(MessageId id) {
+        return marks.returnFolders.containsKey(id) ? null : state.getMessage(id);
     }
 
     private void selectVersion(EmailId emailId) {

@@ -349,6 +349,21 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @Test
+    void forwardedCopyKeepsTheReturnFolderOfALaterRepair() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        call(Requests.move(selectAll(TRASH), "Archive").setClientAddress(OTHER_CLIENT));
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        call(Requests.copy(Requests.select(getFolderId("Archive"), UidSet.of(1)), "Drafts"));
+        emptyFolder(TRASH);
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(selectAll("Drafts"), TRASH));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

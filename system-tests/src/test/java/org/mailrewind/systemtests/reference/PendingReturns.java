@@ -143,6 +143,7 @@ public final class PendingReturns {
         if (message.forwardingVersion() >= 3) {
             groupIds.putIfAbsent(key, message.emailId());
             if (placement != null
+                    && !timeline.returnFolders.containsKey(key)
                     && !DISPOSAL_FOLDERS.contains(destination)
                     && !message.observedFolder().equals("INBOX")
                     && !List.of(message.observedFolder(), "Junk", "Trash").contains(placement.folder())
