@@ -12,5 +12,10 @@ Both ran on 70d3f0fd. `control`, `campaign --seed 7 --minutes 6` and all 322 cas
 after a write to a notice that had just been replaced. It now follows those replacements. On a record of 24,549 deliveries, 8 faults and 13 undos,
 the old checker reported all three and the new one nothing. It reported each of the 23 alterations of `alter_record.py`.
 
+An independent tester (a model) reviewed both checkers. Two gaps in the check of mail left in Work are closed, and these relaxations remain:
+
+- `check_history.py` requires a keyword on a replaced follow-up notice only if a later read shows that notice. The record lacks the time of the replacement.
+- `ProtectedDeletion` accepts the return of mail with `\Seen` after a forwarded move, because the rule changed with replay-4.
+
 On c4e748f3, each of the 13 seeded bugs failed its run. `recent-mailbox-skipped` now fails earlier, as `UNDO_COMPLETES_OR_ABORTS`, because the product
 refuses a `--cancel-client` that matches no write. `damaged-body-served` was reported as `REPLICAS_AGREE` alone.

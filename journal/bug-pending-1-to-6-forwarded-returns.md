@@ -23,4 +23,4 @@ Each keeps a message that the user deleted, and a notice lists it.
 | --- | --- | --- |
 | pending-2 | A deleted copy returns although another copy of its source is in INBOX | Rule 6 looks only at sources. Replay would have to track every copy of a displaced message. Not attempted. |
 | pending-3 | A copy that was deleted while its source had `\Deleted` returns, although that flag was removed later | Counting such a source lost mail (trash-1). |
-| pending-4 | Opened mail returns once if it is moved through its old UID and expunged there | The cost of the fix of replay-4. The live message does not record whether it was opened, or downloaded and marked in bulk. |
+| pending-4 | Opened mail returns once if it is moved through its old UID and expunged there | The cost of the fix of replay-4. The live message does not record whether it was opened, or downloaded and marked in bulk. That fix stays, because the loss was worse. |
