@@ -18,6 +18,7 @@ import org.mailrewind.store.kv.Encoder;
  * @param lastTimeMs the time of that command, or zero if there was none
  * @param startPosition the position of the last verb before the gap
  * @param endPosition the position that precedes the first verb after the gap
+ * @param uidValidityTimeMs {@code timeMs} before any time correction, which must not change a UIDVALIDITY
  * @param renewsUidValidity whether each folder gets a new UIDVALIDITY; otherwise it skips UIDs and MODSEQs
  */
 public record HistoryGap(
@@ -27,6 +28,7 @@ public record HistoryGap(
         long startPosition,
         long endPosition,
         long timeMs,
+        long uidValidityTimeMs,
         boolean renewsUidValidity,
         long skippedUidCount,
         long skippedUidValidityCount) {
@@ -54,9 +56,24 @@ public record HistoryGap(
                 counters.position,
                 advance(counters.position, chooseSkip(random, MIN_SKIPPED_POSITION_COUNT), MessageId.MAX_POSITION),
                 counters.timeMs,
+                counters.timeMs,
                 renewsUidValidity,
                 chooseSkip(random, MIN_SKIPPED_UID_COUNT),
                 chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT));
+    }
+
+    HistoryGap limitTime(long maxTimeMs) {
+        return new HistoryGap(
+                term,
+                lastIndex,
+                lastTimeMs,
+                startPosition,
+                endPosition,
+                Math.min(timeMs, maxTimeMs),
+                uidValidityTimeMs,
+                renewsUidValidity,
+                skippedUidCount,
+                skippedUidValidityCount);
     }
 
     private static long chooseSkip(Random random, long minCount) {
@@ -74,12 +91,13 @@ public record HistoryGap(
 
     /** Returns a UIDVALIDITY above those that the lost entries can have allocated after {@code lastUidValidity}. */
     long advanceUidValidity(long lastUidValidity) {
-        long value = Math.max(lastUidValidity, TimeUnit.MILLISECONDS.toSeconds(timeMs));
+        long value = Math.max(lastUidValidity, TimeUnit.MILLISECONDS.toSeconds(uidValidityTimeMs));
         return advance(value, skippedUidValidityCount, Folder.MAX_UID);
     }
 
     static HistoryGap decode(Decoder in) {
         return new HistoryGap(
+                in.readVarint(),
                 in.readVarint(),
                 in.readVarint(),
                 in.readVarint(),
@@ -98,6 +116,7 @@ public record HistoryGap(
                 .putVarint(startPosition)
                 .putVarint(endPosition)
                 .putVarint(timeMs)
+                .putVarint(uidValidityTimeMs)
                 .putBoolean(renewsUidValidity)
                 .putVarint(skippedUidCount)
                 .putVarint(skippedUidValidityCount);

@@ -97,6 +97,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (correctedMs >= counters.timeMs) {
             return true;
         }
+        counters.gaps =
+                counters.gaps.stream().map(gap -> gap.limitTime(correctedMs)).toList();
         byte[] mergedKey = Keys.of(Keys.TIME, correctedMs);
         try (Cursor cursor = buffer.scan(META, mergedKey, Keys.getEnd(Keys.TIME))) {
             for (int rowCount = 0; cursor.next(); rowCount++) {

@@ -10,6 +10,7 @@ import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 /** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
 final class Catalog {
@@ -136,7 +137,11 @@ final class Catalog {
 
     /** Skips the numbers that commands lost in a forced recovery may have given to shards, once per recovery. */
     void skipLostNumbers(long recoveryEpoch) {
-        long recoveryCount = recoveryEpoch - state.getRecoveryEpoch();
+        // A leader of release 0.2.0 logs the whole epoch of its term, including the random bits.
+        long previousCount = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                ? Epochs.countRecoveries(state.getRecoveryEpoch() << Integer.SIZE)
+                : state.getRecoveryEpoch();
+        long recoveryCount = recoveryEpoch - previousCount;
         if (recoveryCount <= 0) {
             return;
         }

@@ -885,6 +885,14 @@ class CommandsTest {
         assertThat(response.hasFailure()).isEqualTo(isRefused);
     }
 
+    @Test
+    void secondRecoverySkipsNumbersAfterAnEarlierReleaseLoggedTheFirst() {
+        bootstrapCluster();
+        CoordinatorState.Builder recovered = state.toBuilder().setRecoveryEpoch((1 << 16) + 7);
+        new Catalog(recovered, Origin.getDefaultInstance(), 0).skipLostNumbers(2);
+        assertThat(recovered.getNumberFloor()).isEqualTo(10_000);
+    }
+
     private static UndoDirective.Builder createLostCommit(long undo) {
         return UndoDirective.newBuilder().setUndo(undo).setStep(UndoStep.UNDO_STEP_COMMIT);
     }

@@ -418,7 +418,7 @@ final class Elector {
                     response.getIncomplete(),
                     new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
                     new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
-                    response.getStartedEmpty(),
+                    hasStartedEmpty(response),
                     response.getHostsList().stream().map(NodeAddress::parse).toList(),
                     response.getUnfenced(),
                     StoredIndexes.parseIndexes(response.getStoredIndexes()));
@@ -434,6 +434,13 @@ final class Elector {
             }
         }
         campaignIfSupported();
+    }
+
+    /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */
+    static boolean hasStartedEmpty(ProbeResponse response) {
+        boolean isEarlierRelease = response.getHostsCount() == 0 && !response.hasStoredIndexes();
+        return response.getStartedEmpty()
+                || (isEarlierRelease && response.getLastLogIndex() == 0 && response.getDiscardedIndex() == 0);
     }
 
     /** Returns whether {@code response} describes this replica's history. */

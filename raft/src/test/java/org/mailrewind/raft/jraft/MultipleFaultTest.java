@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.jraft.TestCluster.Node;
+import org.mailrewind.raft.proto.ProbeResponse;
 
 /** Two or three faults at once, and the operator's ways out of them. */
 class MultipleFaultTest {
@@ -190,6 +191,15 @@ class MultipleFaultTest {
         first.group.forceRecover().join();
 
         assertThat(first.state.salvagedFileNames).containsExactlyInAnyOrder("index", "values");
+    }
+
+    @Test
+    void emptyLogOfAnEarlierReleaseCountsAsAnEmptyStart() {
+        ProbeResponse.Builder response =
+                ProbeResponse.newBuilder().setRunning(true).setIncomplete(true);
+        assertThat(Elector.hasStartedEmpty(response.build())).isTrue();
+        assertThat(Elector.hasStartedEmpty(response.setDiscardedIndex(5).build()))
+                .isFalse();
     }
 
     @Test

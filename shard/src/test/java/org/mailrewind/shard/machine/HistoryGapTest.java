@@ -108,6 +108,22 @@ class HistoryGapTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).hasSize(1);
     }
 
+    @Test
+    void timeCorrectionLowersTheTimeOfAGapButNoUidValidity() throws IOException {
+        long correctTimeMs = shard.timeMs + 1;
+        shard.timeMs += 3_600_000;
+        recordGap(RECOVERED_TERM, true);
+        List<Long> expected = listUidValidities();
+
+        shard.timeMs = correctTimeMs;
+        shard.apply(Command.newBuilder().setCorrectTimeMs(correctTimeMs));
+        shard.restart();
+
+        long gapTimeMs = shard.read(view -> view.listGaps().getFirst().timeMs());
+        assertThat(gapTimeMs).isEqualTo(correctTimeMs);
+        assertThat(listUidValidities()).isEqualTo(expected);
+    }
+
     private boolean recordGap(long term, boolean renewsUidValidity) {
         return (boolean) shard.apply(Command.newBuilder()
                 .setRecordGap(RecordGap.newBuilder().setTerm(term).setRenewsUidValidity(renewsUidValidity)));
