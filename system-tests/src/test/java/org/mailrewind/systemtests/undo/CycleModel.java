@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.mailrewind.systemtests.reference.Entry;
@@ -26,6 +28,7 @@ import org.mailrewind.systemtests.undo.ImapUser.Message;
 final class CycleModel {
     private static final String CLIENT = "127.0.0.1";
     private static final Pattern FILTER_VERSION = Pattern.compile("filter version (\\d+)");
+    private static final Pattern RETURN_FLAGS = Pattern.compile("^-FLAGS .*\\\\Deleted");
     private static final Pattern UNDO = Pattern.compile("undo u(\\d+)");
 
     final CycleUser user;
@@ -33,13 +36,15 @@ final class CycleModel {
     private final Set<Long> loggedEmailIds = new HashSet<>();
     private final ReferenceMailbox model;
     private final Set<String> retiredUids = new HashSet<>();
+    private final Queue<JsonNode> remainingEntries = new ArrayDeque<>();
     private long position;
+    private long lastStampedPosition;
     private long timeMs;
     private int forwardedWriteCount;
 
     CycleModel(CycleUser user) {
         this.user = user;
-        model = new ReferenceMailbox(_ -> new Entry.Stamp(position, timeMs), Set.of(), true);
+        model = new ReferenceMailbox(this::createStamp, Set.of(), true);
     }
 
     /** Returns the position of the last verb that the model has. */
@@ -53,12 +58,11 @@ final class CycleModel {
 
     /** Applies the verbs of {@code history} that are new, and requires that they are all of the user's actions. */
     void catchUp(JsonNode history, Map<Long, Filter> filtersByVersion, Map<Long, Repair> repairsByUndo) {
-        for (JsonNode entry : history) {
-            if (entry.required("position").asLong() > position) {
-                position = entry.required("position").asLong();
-                timeMs = Instant.parse(entry.required("time").asText()).toEpochMilli();
-                applyEntry(entry, filtersByVersion, repairsByUndo);
-            }
+        history.valueStream()
+                .filter(entry -> entry.required("position").asLong() > position)
+                .forEach(remainingEntries::add);
+        while (!remainingEntries.isEmpty()) {
+            applyEntry(readNextEntry(), filtersByVersion, repairsByUndo);
         }
         assertThat(user.writes).as("acknowledged writes without a verb").noneMatch(this::requiresVerb);
         user.writes.clear();
@@ -72,6 +76,22 @@ final class CycleModel {
                         new Placement(message.emailId(), message.folder(), Placement.normalizeFlags(message.flags())))
                 .containsExactlyInAnyOrderElementsOf(
                         model.getContents().messages().values());
+    }
+
+    private JsonNode readNextEntry() {
+        JsonNode entry = remainingEntries.remove();
+        position = entry.required("position").asLong();
+        timeMs = Instant.parse(entry.required("time").asText()).toEpochMilli();
+        return entry;
+    }
+
+    /** A return takes two verbs. The second must be the next one of the history. */
+    private Entry.Stamp createStamp(Verb verb) {
+        if (position == lastStampedPosition) {
+            assertThat(readNextEntry().required("verb").asText()).isEqualTo(verb.getName());
+        }
+        lastStampedPosition = position;
+        return new Entry.Stamp(position, timeMs);
     }
 
     private void applyEntry(JsonNode entry, Map<Long, Filter> filtersByVersion, Map<Long, Repair> repairsByUndo) {
@@ -95,11 +115,16 @@ final class CycleModel {
             case "Fetch" -> model.showMessages(CLIENT, keys, description.startsWith("body"));
             case "Cutover" -> model.cutOver(repairsByUndo.get(Long.valueOf(ImapUser.findGroup(UNDO, description))));
             case "FollowUp" -> model.logFollowUp(Long.parseLong(ImapUser.findGroup(UNDO, description)));
-            default -> applyNextWrite(verbName, keys.getFirst());
+            default -> {
+                // The user never removes \Deleted, so that begins the return which replaces an Expunge.
+                boolean isReturn = verbName.equals("SetFlags")
+                        && RETURN_FLAGS.matcher(description).find();
+                applyNextWrite(isReturn ? "Expunge" : verbName, keys.getFirst(), isReturn);
+            }
         }
     }
 
-    private void applyNextWrite(String verbName, MessageKey key) {
+    private void applyNextWrite(String verbName, MessageKey key, boolean isReturn) {
         Write write = user.writes.remove();
         while (!write.verb().getName().equals(verbName) || write.emailId() != key.position()) {
             assertThat(requiresVerb(write)).as("%s lacks a verb", write).isFalse();
@@ -112,15 +137,18 @@ final class CycleModel {
             forwardedWriteCount++;
         }
         boolean isForwarded = retiredUids.contains(folderUid);
+        var messages = List.of(model.nameMessage(key, write.observedFolder(), isForwarded));
+        if (write.verb() instanceof Verb.Expunge) {
+            assertThat(model.logRemoval(CLIENT, 0, write.verb(), messages).containsKey(key))
+                    .as("whether the model returns the message of %s", write)
+                    .isEqualTo(isReturn);
+            return;
+        }
         boolean addsDeleted = write.verb() instanceof Verb.SetFlags setFlags
                 && setFlags.operation() != Verb.FlagOperation.REMOVE
                 && setFlags.flags().contains(Placement.DELETED);
         // The user makes no copies, so no forwarded deletion completes a move.
-        model.logClientVerb(
-                CLIENT,
-                write.verb(),
-                List.of(model.nameMessage(key, write.observedFolder(), isForwarded)),
-                isForwarded && addsDeleted ? Set.of(key) : Set.of());
+        model.logClientVerb(CLIENT, write.verb(), messages, isForwarded && addsDeleted ? Set.of(key) : Set.of());
     }
 
     private boolean requiresVerb(Write write) {
