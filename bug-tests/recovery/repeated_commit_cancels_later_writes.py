@@ -18,8 +18,8 @@ from cluster_harness import Cluster, SetupError, log_progress, poll_until, run_m
 ADDRESS = "user@example.org"
 
 
-def list_subjects(cluster: Cluster, folder: str) -> list[bytes]:
-    with cluster.open_session(ADDRESS) as session:
+def list_subjects(cluster: Cluster, folder: str, address: str = ADDRESS) -> list[bytes]:
+    with cluster.open_session(address) as session:
         session.select(folder, readonly=True)
         _, data = session.uid("FETCH", "1:*", "(BODY.PEEK[HEADER.FIELDS (SUBJECT)])")
         return [item[1].strip() for item in data if isinstance(item, tuple)]
