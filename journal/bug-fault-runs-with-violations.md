@@ -16,6 +16,7 @@ An independent tester (a model) reviewed both checkers. Two gaps in the check of
 
 - `check_history.py` requires a keyword on a replaced follow-up notice only if a later read shows that notice. The record lacks the time of the replacement.
 - `ProtectedDeletion` accepts the return of mail with `\Seen` after a forwarded move, because the rule changed with replay-4.
+- Since pending-5, `ProtectedDeletion.mustLoseReturnFolder` exempts a forwarded move after any reverted undo, where the rule exempts only the last undo before the move.
 
 On c4e748f3, each of the 13 seeded bugs failed its run. `recent-mailbox-skipped` now fails earlier, as `UNDO_COMPLETES_OR_ABORTS`, because the product
 refuses a `--cancel-client` that matches no write. `damaged-body-served` was reported as `REPLICAS_AGREE` alone.

@@ -54,7 +54,6 @@ class RescanTest {
     private static final String ANN = "ann@example.org";
     private static final String BOB = "bob@example.org";
     private static final String RECEIVED = "Received: from helo.test (host.test [192.0.2.1]) by mx (Postfix)\r\n";
-    private static final String SCANNER_FIELDS = "X-Spamd-Result: default: True [7.00 / 6.00]\r\nX-Spam: Yes\r\n";
 
     private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private final UndoDirective.Builder directive = UndoDirective.newBuilder()
@@ -320,7 +319,7 @@ class RescanTest {
         request.getDeliverBuilder()
                 .setContent(EmailContent.newBuilder()
                         .setData(ByteString.copyFromUtf8(
-                                "Delivered-To: " + address + "\r\n" + fields + SCANNER_FIELDS + "\r\n" + body)));
+                                "Delivered-To: " + address + "\r\n" + fields + "X-Spam: Yes\r\n\r\n" + body)));
         shard.call(request.build()).join();
     }
 
