@@ -45,7 +45,7 @@ def reproduce_bug(options: argparse.Namespace) -> str | None:
         time.sleep(WAIT_SECONDS)
         listing = cluster.run_command("operation", "list").stdout
         print(listing)
-        operation_id, rewind_point = re.findall(r"^(op\d+) .* (\S+Z) +-$", listing, re.M)[0]
+        operation_id, rewind_point = re.findall(r"^(op\d+) .* (\S+Z) +- +-$", listing, re.M)[0]
         errors = []
         for _ in range(2):
             result = cluster.run_command("undo", "run", "--yes", "--to", rewind_point, "--cancel-operation", operation_id)
