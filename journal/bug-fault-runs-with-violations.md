@@ -20,3 +20,6 @@ An independent tester (a model) reviewed both checkers. Two gaps in the check of
 
 On c4e748f3, each of the 13 seeded bugs failed its run. `recent-mailbox-skipped` now fails earlier, as `UNDO_COMPLETES_OR_ABORTS`, because the product
 refuses a `--cancel-client` that matches no write. `damaged-body-served` was reported as `REPLICAS_AGREE` alone.
+
+On f9bb4f96, `limits/small_email_flood_delays_light_user` (S3) failed in a run of all scripts beside two test suites, at a load near 80 on 32 cores: the light user's p99
+was 289 ms, against a limit of 250. Its three earlier runs gave 99 to 131 ms.
