@@ -217,17 +217,22 @@ final class GapService {
                     .setStep(last.getStep())
                     .setSequence(last.getSequence())
                     .setCommitStartedMs(last.getCommitStartedMs())
+                    .setCommitRecoveryEpoch(last.getCommitRecoveryEpoch())
                     .addAllSkippedAddresses(last.getSkippedAddressesList()));
         }
         addOmittedSnapshots(state, request, status);
         status.addAllOperations(listOperations(state));
-        for (ShardReader.StoredFilter filter :
-                state.listFiltersAfter(request.getActiveFilter().getVersion(), MAX_REPORTED_FILTER_COUNT)) {
+        for (ShardReader.StoredFilter filter : state.listFiltersAfter(0, MAX_REPORTED_FILTER_COUNT)) {
+            if (filter.version() == request.getActiveFilter().getVersion()
+                    || request.getKnownFilterVersionsList().contains(filter.version())) {
+                continue;
+            }
             status.addLaterFilters(FilterScript.newBuilder()
                     .setVersion(filter.version())
                     .setSource(filter.source())
                     .setUndo(filter.undo())
-                    .setAcceptedMs(filter.acceptedMs()));
+                    .setAcceptedMs(filter.acceptedMs())
+                    .setRecoveryEpoch(filter.recoveryEpoch()));
         }
         return ControlResponse.newBuilder().setCatchUp(status).build();
     }
@@ -289,6 +294,7 @@ final class GapService {
                 .setUndo(repair.getUndo())
                 .setRewindPoint(repair.getRewindPoint())
                 .setCommitStartedMs(repair.getCommitStartedMs())
+                .setCommitRecoveryEpoch(repair.getCommitRecoveryEpoch())
                 .setScope(repair.getScope())
                 .setRepair(bounded);
     }

@@ -115,7 +115,7 @@ class RetentionScheduleTest {
                 ShardWriter shard = openShard(database)) {
             schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
             logVerbs(shard, 10, 1);
-            shard.activateFilter(1, "discard;", 0, 0);
+            shard.activateFilter(1, "discard;", 0, 0, 0);
             logVerbs(shard, 5, 9000);
 
             runScheduleFor(shard, Duration.ofHours(23));

@@ -20,6 +20,8 @@ import org.mailrewind.store.kv.Encoder;
  * @param endPosition the position that precedes the first verb after the gap
  * @param uidValidityTimeMs {@code timeMs} before any time correction, which must not change a UIDVALIDITY
  * @param renewsUidValidity whether each folder gets a new UIDVALIDITY; otherwise it skips UIDs and MODSEQs
+ * @param catchUpEpoch the number of the coordinator's forced recoveries before it completed the catch-up after the gap, or
+ *     {@link #PENDING_EPOCH}
  */
 public record HistoryGap(
         long term,
@@ -31,7 +33,8 @@ public record HistoryGap(
         long uidValidityTimeMs,
         boolean renewsUidValidity,
         long skippedUidCount,
-        long skippedUidValidityCount) {
+        long skippedUidValidityCount,
+        long catchUpEpoch) {
     /** How much of the coordinator's lost requests the shard has received again since its last gap. Stored by name. */
     public enum CatchUpStage {
         COMPLETE,
@@ -41,6 +44,7 @@ public record HistoryGap(
 
     static final long SKIPPED_MODSEQ_COUNT = 1L << 32;
 
+    private static final long PENDING_EPOCH = Long.MAX_VALUE;
     private static final long MIN_SKIPPED_POSITION_COUNT = 1 << 30;
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
     private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
@@ -59,21 +63,43 @@ public record HistoryGap(
                 counters.timeMs,
                 renewsUidValidity,
                 chooseSkip(random, MIN_SKIPPED_UID_COUNT),
-                chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT));
+                chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT),
+                PENDING_EPOCH);
     }
 
     HistoryGap limitTime(long maxTimeMs) {
+        return copyWith(Math.min(timeMs, maxTimeMs), catchUpEpoch);
+    }
+
+    HistoryGap completeCatchUp(long recoveryEpoch) {
+        return awaitsCatchUp() ? copyWith(timeMs, recoveryEpoch) : this;
+    }
+
+    public boolean awaitsCatchUp() {
+        return catchUpEpoch == PENDING_EPOCH;
+    }
+
+    /**
+     * Returns whether the coordinator was recovered between a command of {@code recoveryEpoch} and this gap's catch-up,
+     * which may therefore have omitted that command. Unlike {@code timeMs}, this depends on no clock.
+     */
+    public boolean isCaughtUpAfter(long recoveryEpoch) {
+        return !awaitsCatchUp() && catchUpEpoch > recoveryEpoch;
+    }
+
+    private HistoryGap copyWith(long newTimeMs, long newCatchUpEpoch) {
         return new HistoryGap(
                 term,
                 lastIndex,
                 lastTimeMs,
                 startPosition,
                 endPosition,
-                Math.min(timeMs, maxTimeMs),
+                newTimeMs,
                 uidValidityTimeMs,
                 renewsUidValidity,
                 skippedUidCount,
-                skippedUidValidityCount);
+                skippedUidValidityCount,
+                newCatchUpEpoch);
     }
 
     private static long chooseSkip(Random random, long minCount) {
@@ -106,6 +132,7 @@ public record HistoryGap(
                 in.readVarint(),
                 in.readBoolean(),
                 in.readVarint(),
+                in.readVarint(),
                 in.readVarint());
     }
 
@@ -119,6 +146,7 @@ public record HistoryGap(
                 .putVarint(uidValidityTimeMs)
                 .putBoolean(renewsUidValidity)
                 .putVarint(skippedUidCount)
-                .putVarint(skippedUidValidityCount);
+                .putVarint(skippedUidValidityCount)
+                .putVarint(catchUpEpoch);
     }
 }

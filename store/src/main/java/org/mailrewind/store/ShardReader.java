@@ -35,7 +35,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
 
     /** A filter version, with the undo whose commit activated it or zero. */
-    public record StoredFilter(long version, String source, long undo, long acceptedMs) {}
+    public record StoredFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {}
 
     final Rows rows;
 
@@ -75,11 +75,16 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
      * clock can hide that gap, so the default is the last one.
      */
     public long getLostPointPosition(long acceptedMs) {
-        return findFirstGapAfter(acceptedMs).map(HistoryGap::endPosition).orElseGet(this::getLastGapEndPosition);
+        return findFirstGapAfter(acceptedMs, Long.MAX_VALUE)
+                .map(HistoryGap::endPosition)
+                .orElseGet(this::getLastGapEndPosition);
     }
 
-    Optional<HistoryGap> findFirstGapAfter(long timeMs) {
-        return listGaps().stream().filter(gap -> gap.timeMs() > timeMs).findFirst();
+    /** Returns the first gap after a command that the coordinator accepted at {@code timeMs}, in {@code recoveryEpoch}. */
+    public Optional<HistoryGap> findFirstGapAfter(long timeMs, long recoveryEpoch) {
+        return listGaps().stream()
+                .filter(gap -> gap.timeMs() > timeMs || gap.isCaughtUpAfter(recoveryEpoch))
+                .findFirst();
     }
 
     public HistoryGap.CatchUpStage getCatchUpStage() {
@@ -165,7 +170,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
 
     private static StoredFilter decodeFilter(long version, Decoder in) {
         in.readVarint();
-        return new StoredFilter(version, in.readString(), readOptionalVarint(in), readOptionalVarint(in));
+        return new StoredFilter(
+                version, in.readString(), readOptionalVarint(in), readOptionalVarint(in), readOptionalVarint(in));
     }
 
     private static long readOptionalVarint(Decoder in) {

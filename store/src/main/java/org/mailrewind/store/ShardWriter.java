@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
@@ -128,6 +129,14 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
 
     public void setCatchUpStage(HistoryGap.CatchUpStage stage) {
         counters.catchUpStage = stage;
+    }
+
+    /** Ends the catch-up of every gap. {@code recoveryEpoch} is the number of the coordinator's forced recoveries. */
+    public void completeCatchUp(long recoveryEpoch) {
+        counters.gaps = counters.gaps.stream()
+                .map(gap -> gap.completeCatchUp(recoveryEpoch))
+                .toList();
+        counters.catchUpStage = HistoryGap.CatchUpStage.COMPLETE;
     }
 
     /** Stores a chunk of an upload that the emails of several mailboxes may share. */
@@ -262,17 +271,17 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Activates a filter, unless its version is not higher than the active one. */
-    public void activateFilter(long version, String source, long undo, long acceptedMs) {
+    public void activateFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
             Encoder row = encodePosition().putString(source);
-            boolean isLost = counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER
-                    || findFirstGapAfter(acceptedMs).isPresent();
+            Optional<HistoryGap> gap = findFirstGapAfter(acceptedMs, recoveryEpoch);
+            boolean isLost = counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER || gap.isPresent();
             if (isLost || undo != 0 || acceptedMs != 0) {
-                row.putVarint(undo).putVarint(acceptedMs);
+                row.putVarint(undo).putVarint(acceptedMs).putVarint(recoveryEpoch);
             }
             if (isLost) {
-                row.putVarint(getLostPointPosition(acceptedMs));
+                row.putVarint(gap.map(HistoryGap::endPosition).orElseGet(this::getLastGapEndPosition));
             }
             buffer.put(META, Keys.of(Keys.FILTER, version), row.build());
         }

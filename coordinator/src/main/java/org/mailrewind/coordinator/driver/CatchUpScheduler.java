@@ -14,11 +14,13 @@ final class CatchUpScheduler {
 
     private final Environment environment;
     private final boolean isCoordinatorRecovered;
+    private final long recoveryEpoch;
     private final Map<Integer, Run> runsByShard = new HashMap<>();
 
     CatchUpScheduler(Environment environment, long coordinatorTerm) {
         this.environment = environment;
         isCoordinatorRecovered = Epochs.isGapBetween(0, coordinatorTerm);
+        recoveryEpoch = Epochs.countRecoveries(coordinatorTerm);
     }
 
     void onHeartbeat(NodeReport report) {
@@ -41,7 +43,7 @@ final class CatchUpScheduler {
             if (previous != null) {
                 previous.runner().cancel();
             }
-            TaskRunner runner = new TaskRunner(new CatchUpTask(shard, environment), environment);
+            TaskRunner runner = new TaskRunner(new CatchUpTask(shard, recoveryEpoch, environment), environment);
             runsByShard.put(shard, new Run(term, runner));
             runner.start();
         }

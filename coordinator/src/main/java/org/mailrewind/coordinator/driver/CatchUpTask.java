@@ -3,8 +3,6 @@ package org.mailrewind.coordinator.driver;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUp;
@@ -34,9 +32,12 @@ final class CatchUpTask implements ShardTask {
     /** Far more than a replica can plausibly have missed. */
     private static final int MAX_SNAPSHOT_COUNT = 1_000;
 
+    private static final int MAX_FILTER_COUNT = 1_000;
+
     private static final int WAIT_MS = 1_000;
 
     private final int shard;
+    private final long recoveryEpoch;
     private final Environment environment;
 
     /** Null until the shard has reported its last directive. */
@@ -44,8 +45,9 @@ final class CatchUpTask implements ShardTask {
 
     private CatchUpStatus lastStatus = CatchUpStatus.getDefaultInstance();
 
-    CatchUpTask(int shard, Environment environment) {
+    CatchUpTask(int shard, long recoveryEpoch, Environment environment) {
         this.shard = shard;
+        this.recoveryEpoch = recoveryEpoch;
         this.environment = environment;
     }
 
@@ -62,16 +64,26 @@ final class CatchUpTask implements ShardTask {
                     .setDirectUndo(steps.getFirst().directive().toBuilder().setWaitMs(WAIT_MS));
         }
         CoordinatorState state = environment.state().get();
-        Map<String, Long> snapshotTimesMs = state.getSnapshotsList().reversed().stream()
+        CatchUp.Builder request = CatchUp.newBuilder()
+                .setActiveFilter(States.getActiveFilter(state))
+                .setIsComplete(steps != null)
+                .setRecoveryEpoch(recoveryEpoch);
+        state.getFiltersList().reversed().stream()
+                .limit(MAX_FILTER_COUNT)
+                .forEach(filter ->
+                        request.addKnownFilterVersions(filter.getScript().getVersion()));
+        state.getSnapshotsList().reversed().stream()
                 .filter(snapshot -> snapshot.getCompletedMs() != 0)
                 .limit(MAX_SNAPSHOT_COUNT)
-                .collect(Collectors.toMap(
-                        Snapshot::getName, snapshot -> snapshot.getOrigin().getTimeMs()));
-        return ControlRequest.newBuilder()
-                .setCatchUp(CatchUp.newBuilder()
-                        .setActiveFilter(States.getActiveFilter(state))
-                        .putAllSnapshotTimesMs(snapshotTimesMs)
-                        .setIsComplete(steps != null));
+                .forEach(snapshot -> addSnapshot(request, snapshot));
+        return ControlRequest.newBuilder().setCatchUp(request);
+    }
+
+    private static void addSnapshot(CatchUp.Builder request, Snapshot snapshot) {
+        request.putSnapshotTimesMs(snapshot.getName(), snapshot.getOrigin().getTimeMs());
+        if (!snapshot.getIsAdopted() && snapshot.getRecoveryEpoch() != 0) {
+            request.addReplacingSnapshots(snapshot.getName());
+        }
     }
 
     @Override
@@ -128,8 +140,14 @@ final class CatchUpTask implements ShardTask {
 
     @Override
     public Command.@Nullable Builder createResult() {
-        CatchUpStatus.Builder lost = lastStatus.toBuilder().clearUndos();
-        CoordinatorState state = environment.state().get();
+        CatchUpStatus.Builder lost = lastStatus.toBuilder().clearUndos().clearLaterFilters();
+        // The logged epoch rises only with the first command after a recovery.
+        CoordinatorState state = environment.state().get().toBuilder()
+                .setRecoveryEpoch(recoveryEpoch)
+                .build();
+        lastStatus.getLaterFiltersList().stream()
+                .filter(filter -> States.findFilter(state, filter.getVersion()).isEmpty())
+                .forEach(lost::addLaterFilters);
         lastStatus.getUndosList().stream()
                 .filter(directive -> LostUndos.isLost(state, directive))
                 .forEach(lost::addUndos);

@@ -26,7 +26,9 @@ record SnapshotTask(Snapshot snapshot, Environment environment) implements Shard
             return request;
         }
         long timeMs = snapshot.getOrigin().getTimeMs();
-        return snapshot.getIsAdopted() ? request.setAdoptedSnapshotMs(timeMs) : request.setSnapshotAcceptedMs(timeMs);
+        return snapshot.getIsAdopted()
+                ? request.setAdoptedSnapshotMs(timeMs).setAdoptionRecoveryEpoch(snapshot.getRecoveryEpoch())
+                : request.setSnapshotAcceptedMs(timeMs);
     }
 
     @Override

@@ -10,7 +10,6 @@ import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.raft.fence.Epochs;
 
 /** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
 final class Catalog {
@@ -40,14 +39,34 @@ final class Catalog {
         FilterScript.Builder script =
                 FilterScript.newBuilder().setVersion(version).setSource(source);
         if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
-            script.setUndo(undo).setAcceptedMs(origin.getTimeMs());
+            script.setUndo(undo).setAcceptedMs(origin.getTimeMs()).setRecoveryEpoch(States.getRecoveryEpoch(state));
         }
-        return addFilter(script.build(), undo);
+        state.addFilters(Filter.newBuilder().setScript(script).setOrigin(origin).setUndo(undo));
+        dropOldestFilters();
+        return version;
     }
 
-    /** Like {@link #addFilter(String, long)}, for a script whose version is above the active one. */
-    long addFilter(FilterScript script, long undo) {
-        state.addFilters(Filter.newBuilder().setScript(script).setOrigin(origin).setUndo(undo));
+    /** Lists a version that a shard has, and that a recovery has dropped from this log. The highest version is the active one. */
+    void adoptFilter(FilterScript script) {
+        int index = state.getFiltersCount();
+        while (index > 0 && state.getFilters(index - 1).getScript().getVersion() > script.getVersion()) {
+            index--;
+        }
+        long timeMs = script.getAcceptedMs() != 0 ? script.getAcceptedMs() : origin.getTimeMs();
+        state.addFilters(
+                index,
+                Filter.newBuilder()
+                        .setScript(script)
+                        .setOrigin(origin.toBuilder().setActor("recovery").setTimeMs(timeMs))
+                        .setCompletedMs(
+                                index < state.getFiltersCount()
+                                        ? state.getFilters(index).getCompletedMs()
+                                        : 0)
+                        .setUndo(script.getUndo()));
+        dropOldestFilters();
+    }
+
+    private void dropOldestFilters() {
         long totalBytes = state.getFiltersList().stream()
                 .mapToLong(Filter::getSerializedSize)
                 .sum();
@@ -55,7 +74,6 @@ final class Catalog {
             totalBytes -= state.getFilters(0).getSerializedSize();
             state.removeFilters(0);
         }
-        return script.getVersion();
     }
 
     void completeFilters(long version) {
@@ -74,7 +92,8 @@ final class Catalog {
                     + Names.formatTime(existing.getOrigin().getTimeMs()) + "; choose another name");
         });
         checkPendingCount("snapshots", state.getSnapshotsList().stream().mapToLong(Snapshot::getCompletedMs));
-        state.addSnapshots(Snapshot.newBuilder().setName(name).setOrigin(origin));
+        state.addSnapshots(
+                Snapshot.newBuilder().setName(name).setOrigin(origin).setRecoveryEpoch(States.getRecoveryEpoch(state)));
         if (state.getSnapshotsCount() > MAX_SNAPSHOT_COUNT) {
             state.removeSnapshots(0);
         }
@@ -92,6 +111,7 @@ final class Catalog {
             state.addSnapshots(Snapshot.newBuilder()
                     .setName(name)
                     .setIsAdopted(true)
+                    .setRecoveryEpoch(States.getRecoveryEpoch(state))
                     .setOrigin(origin.toBuilder().setActor("recovery").setTimeMs(timeMs)));
         }
     }
@@ -137,9 +157,8 @@ final class Catalog {
 
     /** Skips the numbers that commands lost in a forced recovery may have given to shards, once per recovery. */
     void skipLostNumbers(long recoveryEpoch) {
-        // A leader of release 0.2.0 logs the whole epoch of its term, including the random bits.
         long previousCount = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
-                ? Epochs.countRecoveries(state.getRecoveryEpoch() << Integer.SIZE)
+                ? States.getRecoveryEpoch(state)
                 : state.getRecoveryEpoch();
         long recoveryCount = recoveryEpoch - previousCount;
         if (recoveryCount <= 0) {

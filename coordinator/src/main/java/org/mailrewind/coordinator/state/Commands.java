@@ -227,8 +227,13 @@ public final class Commands {
                 LostUndos lostUndos = new LostUndos(state, origin);
                 lostUndos.adoptDirectives(shard.getUndosList());
                 for (FilterScript filter : shard.getLaterFiltersList()) {
-                    if (filter.getVersion() > States.getActiveFilter(state).getVersion()) {
-                        id = catalog.addFilter(filter, filter.getUndo());
+                    boolean becomesActive =
+                            filter.getVersion() > States.getActiveFilter(state).getVersion();
+                    if (States.findFilter(state, filter.getVersion()).isEmpty()) {
+                        catalog.adoptFilter(filter);
+                    }
+                    if (becomesActive) {
+                        id = filter.getVersion();
                         undos.supersedeRepairFilter(id);
                     }
                 }

@@ -27,10 +27,13 @@ public final class LostOperations {
                     Operation known = operationsById.get(part.getId());
                     return known == null
                             ? part.getId() > minId
-                            : known.getSourceShardsCount() > 0
-                                    && !known.getSourceShardsList().contains(status.getShard());
+                            : isAdopted(known) && !known.getSourceShardsList().contains(status.getShard());
                 })
                 .toList();
+    }
+
+    static boolean isAdopted(Operation operation) {
+        return operation.getSourceShardsCount() > 0;
     }
 
     static void adoptOperations(CoordinatorState.Builder state, CatchUpStatusOrBuilder status) {

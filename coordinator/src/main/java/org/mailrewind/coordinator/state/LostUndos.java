@@ -53,9 +53,18 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         return States.findUndo(state, directive.getUndo())
                 .map(undo -> undo.getState() != UndoState.UNDO_STATE_COMMITTED
                         && (undo.getState() != UndoState.UNDO_STATE_COMMITTING
-                                || (directive.getSequence() == 0 && !UndoDirectives.isRunning(undo))))
+                                || (directive.getSequence() == 0
+                                        && !UndoDirectives.isRunning(undo)
+                                        && !isPausedSinceRecovery(state, undo))))
                 .orElseGet(() -> state.getUndosCount() < UndoCommands.MAX_UNDO_COUNT
                         || directive.getUndo() > state.getUndos(0).getId());
+    }
+
+    /** No lost command can have ended such a pause. */
+    private static boolean isPausedSinceRecovery(CoordinatorStateOrBuilder state, Undo undo) {
+        return undo.getPaused()
+                && undo.hasPauseRecoveryEpoch()
+                && undo.getPauseRecoveryEpoch() == States.getRecoveryEpoch(state);
     }
 
     private static long getLastSequence(CoordinatorStateOrBuilder state) {
@@ -165,15 +174,15 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
             // The shard's points are widened already.
             undo.setRepair(directive.getRepair())
                     .clearClockSkewMs()
+                    .setCommitRecoveryEpoch(directive.getCommitRecoveryEpoch())
                     .setCommitStartedMs(
                             directive.getCommitStartedMs() != 0 ? directive.getCommitStartedMs() : origin.getTimeMs());
         }
         if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
-            undo.setState(UndoState.UNDO_STATE_COMMITTING)
-                    .setStepPending(true)
-                    .clearFinishedMs()
-                    .clearSkippedAddresses()
-                    .addAllSkippedAddresses(directive.getSkippedAddressesList());
+            if (undo.getState() != UndoState.UNDO_STATE_COMMITTING) {
+                undo.clearSkippedAddresses().addAllSkippedAddresses(directive.getSkippedAddressesList());
+            }
+            undo.setState(UndoState.UNDO_STATE_COMMITTING).setStepPending(true).clearFinishedMs();
         }
     }
 

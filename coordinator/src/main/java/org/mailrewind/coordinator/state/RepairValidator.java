@@ -81,7 +81,8 @@ final class RepairValidator {
         }
         long startMs = operation.getOrigin().getTimeMs();
         Event start = order.locateEvent(operation.getOrigin(), startMs, startMs - operation.getRewindTimeMs());
-        if (start.isBefore(rewind.last())) {
+        // The shards check an adopted operation, because the point's recorded completion can be that of a repeat.
+        if (start.isBefore(LostOperations.isAdopted(operation) ? rewind.first() : rewind.last())) {
             throw createTooEarly(
                     name,
                     Point.newBuilder()
@@ -102,10 +103,27 @@ final class RepairValidator {
         // Every shard activates an undo's filter before its first cutover.
         boolean atActivation =
                 rewindPoint.hasFilterVersion() && rewindPoint.getFilterVersion() == undo.getActivatedFilterVersion();
-        Event commit = order.locateEvent(undo.getOrigin(), undo.getCommitStartedMs(), undo.getClockSkewMs());
-        if (!atActivation && commit.isBefore(rewind.last())) {
+        // The origin of an adopted undo is its adoption, which does not bound its commit from below.
+        Event commit = undo.getOrigin().getActor().equals("recovery")
+                ? Event.atTime(undo.getCommitStartedMs())
+                : order.locateEvent(undo.getOrigin(), undo.getCommitStartedMs(), undo.getClockSkewMs());
+        if (!atActivation && !followsRewindFilter(undo, commit, rewind) && commit.isBefore(rewind.last())) {
             throw createTooEarly("the commit of " + name, undo.getRewindPoint());
         }
+    }
+
+    /**
+     * Returns whether the directives of {@code commit} activated the rewind point's filter, or a later one. After a recovery,
+     * that filter's recorded completion can be that of a repeat.
+     */
+    private boolean followsRewindFilter(Undo undo, Event commit, Interval rewind) {
+        long epoch = undo.getCommitRecoveryEpoch();
+        return rewindPoint.hasFilterVersion()
+                && epoch < States.getRecoveryEpoch(state)
+                && rewind.first().isBefore(commit)
+                && States.findFilter(state, rewindPoint.getFilterVersion())
+                        .filter(filter -> filter.getScript().getRecoveryEpoch() == epoch)
+                        .isPresent();
     }
 
     private RefusedException createTooEarly(String subject, Point workingPoint) {

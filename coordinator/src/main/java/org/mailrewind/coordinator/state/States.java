@@ -14,6 +14,7 @@ import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 /** Look-ups in a {@link CoordinatorState}. */
 public final class States {
@@ -85,6 +86,14 @@ public final class States {
 
     static boolean hasFeatureLevel(CoordinatorStateOrBuilder state, FeatureLevel level) {
         return Topologies.getFeatureLevel(state.getTopology()).isAtLeast(level);
+    }
+
+    /** Returns the number of the coordinator's forced recoveries, or zero below feature level 3. */
+    static long getRecoveryEpoch(CoordinatorStateOrBuilder state) {
+        // A leader of release 0.2.0 logs the whole epoch of its term, including the random bits.
+        return hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                ? Epochs.countRecoveries(state.getRecoveryEpoch() << Integer.SIZE)
+                : 0;
     }
 
     static long getLastOperationId(CoordinatorStateOrBuilder state) {

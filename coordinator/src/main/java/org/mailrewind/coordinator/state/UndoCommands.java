@@ -321,6 +321,9 @@ final class UndoCommands {
             }
             case UNDO_ACTION_PAUSE, UNDO_ACTION_RESUME -> {
                 undo.setPaused(action == UndoAction.UNDO_ACTION_PAUSE);
+                if (undo.getPaused() && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+                    undo.setPauseRecoveryEpoch(States.getRecoveryEpoch(state));
+                }
                 if (undo.getStepPending()) {
                     renewDirective(undo);
                 }
@@ -342,7 +345,9 @@ final class UndoCommands {
     private void startCommit(Undo.Builder undo) {
         RepairFilters.findSourceToActivate(state, undo)
                 .ifPresent(source -> undo.setActivatedFilterVersion(catalog.addFilter(source, undo.getId())));
-        startStep(undo.setPaused(false).setCommitStartedMs(origin.getTimeMs()));
+        startStep(undo.setPaused(false)
+                .setCommitStartedMs(origin.getTimeMs())
+                .setCommitRecoveryEpoch(States.getRecoveryEpoch(state)));
     }
 
     private void advanceToGoal(Undo.Builder undo) {

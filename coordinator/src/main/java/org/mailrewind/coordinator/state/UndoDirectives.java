@@ -56,7 +56,16 @@ public final class UndoDirectives {
             directive.setNoticeSettings(NoticeCommands.getSettings(state, undo));
         }
         if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
-            directive.setCommitStartedMs(undo.getCommitStartedMs());
+            directive
+                    .setCommitStartedMs(undo.getCommitStartedMs())
+                    .setCommitRecoveryEpoch(undo.getCommitRecoveryEpoch());
+        }
+        if (undo.getCommitStartedMs() == 0 && !undo.getRewindPoint().hasTimeMs()) {
+            repair.getCancelledOperationsList().stream()
+                    .filter(id -> States.findOperation(state, id)
+                            .filter(LostOperations::isAdopted)
+                            .isPresent())
+                    .forEach(directive::addAdoptedOperations);
         }
         if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY) {
             directive.setReplaySequence(undo.getReplaySequence());

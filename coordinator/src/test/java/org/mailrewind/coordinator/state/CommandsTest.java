@@ -932,6 +932,87 @@ class CommandsTest {
         assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000, false", "4000, true"})
+    void adoptedFilterPrecedesTheOperationsAndCommitsAfterItsAcceptance(long eventTimeMs, boolean isRefused) {
+        bootstrapCluster();
+        submit(Command.newBuilder()
+                .setRecoveryEpoch(1)
+                .setAdoptFromShard(CatchUpStatus.newBuilder()
+                        .addLaterFilters(FilterScript.newBuilder().setVersion(1).setAcceptedMs(5_000))
+                        .addUndos(createLostCommit(1).setRewindPoint(START).setCommitStartedMs(eventTimeMs))
+                        .addOperations(ShardOperation.newBuilder().setId(1).setRewindTimeMs(eventTimeMs))));
+        submit(Command.newBuilder().setFilterActivated(1));
+        endAllSteps();
+        Point point = Point.newBuilder().setFilterVersion(1).build();
+        CoordinatorState adopted = state;
+
+        for (Repair.Builder repair : List.of(
+                Repair.newBuilder().addRevertedUndos(1), Repair.newBuilder().addCancelledOperations(1))) {
+            state = adopted;
+            assertThat(send(createOpening(UNDO_GOAL_COMMIT, point, repair.build()))
+                            .hasFailure())
+                    .isEqualTo(isRefused);
+        }
+        assertThat(createDirective().getAdoptedOperationsList()).isEqualTo(isRefused ? List.of() : List.of(1L));
+    }
+
+    @Test
+    void revertRestoresAFilterThatOnlyTheSecondShardReports() {
+        bootstrapCluster();
+        CoordinatorState survivor = state;
+        activateFilter("stop;");
+        FilterScript earlierFilter = States.getActiveFilter(state);
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        UndoDirective commit = createDirective();
+        state = survivor;
+
+        submit(Command.newBuilder()
+                .setAdoptFromShard(
+                        CatchUpStatus.newBuilder().addUndos(commit).addLaterFilters(commit.getActiveFilter())));
+        submit(Command.newBuilder().setAdoptFromShard(CatchUpStatus.newBuilder().addLaterFilters(earlierFilter)));
+        endAllSteps();
+        assertThat(States.getActiveFilter(state)).isEqualTo(commit.getActiveFilter());
+        revertUndo(1);
+
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("stop;");
+    }
+
+    @Test
+    void adoptedCommitKeepsTheRecoveryEpochOfItsStart() {
+        bootstrapCluster();
+        CoordinatorState survivor = state;
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR).setRecoveryEpoch(1));
+        UndoDirective commit = createDirective();
+        state = survivor;
+
+        submit(Command.newBuilder()
+                .setRecoveryEpoch(2)
+                .setAdoptFromShard(CatchUpStatus.newBuilder().addUndos(commit)));
+
+        assertThat(commit.getActiveFilter().getRecoveryEpoch()).isOne();
+        assertThat(createDirective().getCommitRecoveryEpoch()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false"})
+    void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(long recoveryEpoch, boolean isPaused) {
+        bootstrapCluster();
+        Command.Builder adoption = Command.newBuilder()
+                .setAdoptFromShard(
+                        CatchUpStatus.newBuilder().addUndos(createLostCommit(1)).addUndos(createLostCommit(2)));
+        submit(adoption.setRecoveryEpoch(1));
+        submit(Command.newBuilder()
+                .setChangeUndo(
+                        ChangeUndo.newBuilder().setAction(UNDO_ACTION_COMMIT).addSkippedAddresses("a@example.com")));
+        submit(createChange(UNDO_ACTION_PAUSE));
+
+        submit(adoption.setRecoveryEpoch(recoveryEpoch));
+
+        assertThat(state.getUndos(0).getPaused()).isEqualTo(isPaused);
+        assertThat(state.getUndos(0).getSkippedAddressesList()).containsExactly("a@example.com");
+    }
+
     @Test
     void adoptedPurgeCountsEachShardOnceAndCanBeCancelled() {
         bootstrapCluster();

@@ -19,6 +19,7 @@ import org.mailrewind.model.proto.DeleteMailbox;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
@@ -54,9 +55,11 @@ final class ControlCommands {
         boolean isNew = shard.findSnapshotPosition(name).isEmpty();
         if (isNew && request.hasAdoptedSnapshotMs()) {
             long timeMs = request.getAdoptedSnapshotMs();
-            long position = Math.max(
-                    shard.getLostPointPosition(timeMs),
-                    shard.getPositionBefore(Math.max(shard.getHorizonMs(), timeMs)));
+            long position = shard.findFirstGapAfter(timeMs, Math.max(0, request.getAdoptionRecoveryEpoch() - 1))
+                    .map(HistoryGap::endPosition)
+                    .orElseGet(() -> Math.max(
+                            shard.getLastGapEndPosition(),
+                            shard.getPositionBefore(Math.max(shard.getHorizonMs(), timeMs))));
             shard.putSnapshot(name, position, timeMs);
         } else if (isNew || request.getSnapshotAcceptedMs() > shard.getSnapshotAcceptedMs(name)) {
             shard.putSnapshot(name, shard.getPosition(), request.getSnapshotAcceptedMs());

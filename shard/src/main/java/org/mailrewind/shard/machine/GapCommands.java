@@ -28,6 +28,9 @@ record GapCommands(ShardWriter shard) {
         }
         if (isRecovery) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
+        } else if (isRenewal && shard.getCatchUpStage() == CatchUpStage.COMPLETE) {
+            // A renewal loses no entries itself, so no catch-up follows it.
+            shard.completeCatchUp(gaps.isEmpty() ? 0 : gaps.getLast().catchUpEpoch());
         }
         if (isRecovery && command.getRenewsUidValidity()) {
             undoApplier.apply(
@@ -39,14 +42,16 @@ record GapCommands(ShardWriter shard) {
     void catchUp(CatchUp request) {
         if (shard.getCatchUpStage() == CatchUpStage.AWAITS_FILTER) {
             request.getSnapshotTimesMsMap().forEach((name, timeMs) -> {
-                if (shard.findSnapshotPosition(name).isEmpty()) {
+                if (shard.findSnapshotPosition(name).isEmpty()
+                        || (request.getReplacingSnapshotsList().contains(name)
+                                && timeMs > shard.getSnapshotAcceptedMs(name))) {
                     shard.putSnapshot(name, shard.getLostPointPosition(timeMs), timeMs);
                 }
             });
             new ShardTransaction(shard).activateFilter(request.getActiveFilter());
             shard.setCatchUpStage(CatchUpStage.AWAITS_UNDOS);
         } else if (request.getIsComplete()) {
-            shard.setCatchUpStage(CatchUpStage.COMPLETE);
+            shard.completeCatchUp(request.getRecoveryEpoch());
         }
     }
 }

@@ -41,7 +41,12 @@ public final class ShardTransaction {
 
     /** Activates a filter, unless its version is not higher than the active one. */
     public void activateFilter(FilterScript filter) {
-        shard.activateFilter(filter.getVersion(), filter.getSource(), filter.getUndo(), filter.getAcceptedMs());
+        shard.activateFilter(
+                filter.getVersion(),
+                filter.getSource(),
+                filter.getUndo(),
+                filter.getAcceptedMs(),
+                filter.getRecoveryEpoch());
     }
 
     /**

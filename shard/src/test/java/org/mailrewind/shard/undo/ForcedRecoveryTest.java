@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
@@ -103,6 +104,112 @@ class ForcedRecoveryTest extends UndoFixture {
         runStep(UndoStep.UNDO_STEP_COMMIT);
 
         assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true, true", "1, false, true", "2, false, false"})
+    void adoptedCommitEndsAtTheFirstRecoveryAfterItsEpochDespiteASlowClock(
+            long commitEpoch, boolean keepsBetween, boolean keepsLater) {
+        replayCancellation();
+        recoverWithCoordinator(1);
+        call(Requests.createFolder("Between").setClientAddress(CLIENT));
+        recoverWithCoordinator(2);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        directive.setCommitStartedMs(Long.MAX_VALUE).setCommitRecoveryEpoch(commitEpoch);
+
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(hasFolder("Cancelled")).isFalse();
+        assertThat(hasFolder("Between")).isEqualTo(keepsBetween);
+        assertThat(hasFolder("Later")).isEqualTo(keepsLater);
+        assertThat(requestCatchUp(true).getUndos(0).getCommitRecoveryEpoch()).isEqualTo(commitEpoch);
+        verifyUndo();
+        assertThat(requestCatchUp(true).getUndos(0).getCommitRecoveryEpoch()).isEqualTo(commitEpoch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void cancellationUntilAnAdoptedPointEndsAtTheRecoveryDespiteASlowClock(boolean isFilter) {
+        call(Requests.createFolder("Cancelled").setClientAddress(CLIENT));
+        recoverWithCoordinator(1);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        assignFilterVersion("keep;");
+        call(ControlRequest.newBuilder()
+                .setActivateFilter(directive.getActiveFilterBuilder().setAcceptedMs(Long.MAX_VALUE)));
+        call(ControlRequest.newBuilder()
+                .setCreateSnapshot("lost")
+                .setAdoptedSnapshotMs(Long.MAX_VALUE)
+                .setAdoptionRecoveryEpoch(1));
+
+        runUndo(Repair.newBuilder()
+                .addCancelledClients(CLIENT)
+                .setUntil(
+                        isFilter
+                                ? Point.newBuilder().setFilterVersion(1)
+                                : Point.newBuilder().setSnapshot("lost")));
+
+        assertThat(hasFolder("Cancelled")).isFalse();
+        assertThat(hasFolder("Later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2, INBOX", "true, 1, Junk", "false, 2, Junk"})
+    void catchUpRepeatsOnlyTheLostReuseOfASnapshotName(boolean isReplacing, long timeMs, String expectedFolder) {
+        call(ControlRequest.newBuilder().setCreateSnapshot("deploy").setSnapshotAcceptedMs(1));
+        deliverEmail("invoice");
+        shard.forceRecovery();
+        call(ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder()
+                        .putSnapshotTimesMs("deploy", timeMs)
+                        .addAllReplacingSnapshots(isReplacing ? List.of("deploy") : List.of())));
+        requestCatchUp(true);
+
+        directive.getRewindPointBuilder().setSnapshot("deploy");
+        runUndo(createFilterRepair("fileinto \"Junk\";"));
+
+        assertThat(listMessages()).containsExactly(expectedFolder + ": invoice");
+    }
+
+    @Test
+    void unknownFilterBelowTheActiveOneIsReported() {
+        for (int version = 1; version <= 3; version++) {
+            assignFilterVersion("keep;");
+            call(ControlRequest.newBuilder().setActivateFilter(directive.getActiveFilter()));
+        }
+
+        CatchUpStatus status = call(ControlRequest.newBuilder()
+                        .setCatchUp(CatchUp.newBuilder()
+                                .setActiveFilter(directive.getActiveFilter())
+                                .addKnownFilterVersions(1)))
+                .getCatchUp();
+
+        assertThat(status.getLaterFiltersList())
+                .extracting(FilterScript::getVersion)
+                .containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void adoptedOperationIsCancelledOnlyIfItFollowsTheRewindPoint(boolean followsFilter) {
+        deliverEmail("invoice");
+        assignFilterVersion("keep;");
+        if (followsFilter) {
+            call(ControlRequest.newBuilder().setActivateFilter(directive.getActiveFilter()));
+        }
+        call(ControlRequest.newBuilder()
+                .setPurge(PurgeRequest.newBuilder()
+                        .setOperationId(1)
+                        .setFolder("INBOX")
+                        .setReceivedBeforeMs(Long.MAX_VALUE)));
+        directive.addAdoptedOperations(1).getRewindPointBuilder().setFilterVersion(1);
+        Repair.Builder repair = Repair.newBuilder().addCancelledOperations(1);
+
+        if (followsFilter) {
+            runUndo(repair);
+            assertThat(listMessages()).containsExactly("INBOX: invoice");
+        } else {
+            assertThatThrownBy(() -> runUndo(repair)).hasMessageContaining("op1, which precedes the rewind point");
+        }
     }
 
     @ParameterizedTest
@@ -287,6 +394,13 @@ class ForcedRecoveryTest extends UndoFixture {
         shard.forceRecovery();
         requestCatchUp(false);
         requestCatchUp(true);
+    }
+
+    private void recoverWithCoordinator(long recoveryEpoch) {
+        shard.forceRecovery();
+        requestCatchUp(false);
+        call(ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder().setIsComplete(true).setRecoveryEpoch(recoveryEpoch)));
     }
 
     private void commitAfterRecovery() {

@@ -28,6 +28,7 @@ import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredOperation;
 
 /** The transitions of a shard's {@link UndoState}. Deterministic; runs on the apply thread of every replica. */
 public final class DirectiveApplier {
@@ -136,16 +137,15 @@ public final class DirectiveApplier {
     }
 
     /**
-     * Returns the first lossy recovery since {@code commitStartedMs}. A commit that arrives during a catch-up has been lost
-     * in the last gap, whatever time the survivor's clock has given that gap.
+     * Returns the first lossy recovery since the start of {@code commit}. Whatever time the survivor's clock has given a
+     * gap, it counts if the commit arrives during its catch-up, or if the coordinator lost the commit before that catch-up.
      */
-    private static Optional<HistoryGap> findFirstLoss(long commitStartedMs, ShardReader reader) {
-        List<HistoryGap> gaps = reader.listGaps();
-        boolean isCatchUp = reader.getCatchUpStage() != HistoryGap.CatchUpStage.COMPLETE;
-        return gaps.stream()
+    private static Optional<HistoryGap> findFirstLoss(UndoDirective commit, ShardReader reader) {
+        return reader.listGaps().stream()
                 .filter(HistoryGap::renewsUidValidity)
-                .filter(gap -> gap.timeMs() >= commitStartedMs - MAX_CLOCK_SKEW_MS
-                        || (isCatchUp && gap.equals(gaps.getLast())))
+                .filter(gap -> gap.timeMs() >= commit.getCommitStartedMs() - MAX_CLOCK_SKEW_MS
+                        || gap.awaitsCatchUp()
+                        || gap.isCaughtUpAfter(commit.getCommitRecoveryEpoch()))
                 .findFirst();
     }
 
@@ -192,6 +192,7 @@ public final class DirectiveApplier {
                 List<String> lateAddresses = LoggedProgress.read(reader).getLateSkipAddressesList();
                 committed
                         .setCommitStartedMs(state.getCommitStartedMs())
+                        .setCommitRecoveryEpoch(state.getCommitRecoveryEpoch())
                         .setCommitResults(UndoRows.readResults(reader))
                         .addAllSkippedAddresses(state.getSkippedAddressesList().stream()
                                 .filter(address -> !lateAddresses.contains(address))
@@ -219,6 +220,7 @@ public final class DirectiveApplier {
                 .setStepId(directive.getSequence())
                 .clearCommitPosition()
                 .setCommitStartedMs(directive.getCommitStartedMs())
+                .setCommitRecoveryEpoch(directive.getCommitRecoveryEpoch())
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
         UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
         if (directive.hasNoticeSettings()) {
@@ -263,6 +265,8 @@ public final class DirectiveApplier {
                 throw createExpiredRefusal(directive.getUndo(), reader);
             }
             requested.clearRevertedUndos();
+        } else {
+            checkAdoptedOperations(directive, resolved.getRewindPosition(), reader);
         }
         Repair repair = requested.build();
         ToLongFunction<Point> resolvePoint =
@@ -296,6 +300,19 @@ public final class DirectiveApplier {
                 .build();
     }
 
+    /** A filter or a snapshot can have reached this shard after an operation that the coordinator accepted later. */
+    private static void checkAdoptedOperations(UndoDirective directive, long rewindPosition, ShardReader reader) {
+        for (long id : directive.getAdoptedOperationsList()) {
+            StoredOperation operation = reader.getOperation(id);
+            if (operation.removedCount() > 0 && operation.startPosition() < rewindPosition) {
+                throw refuse(
+                        directive.getUndo(),
+                        "cannot cancel operation op" + id + ", which precedes the rewind point on this shard;"
+                                + " start the undo with the --to time that `operation list` shows");
+            }
+        }
+    }
+
     /** A shard that has reclaimed a deleted mailbox no longer knows that the mailbox was in a domain of the scope. */
     private static boolean mayRestoreUnlistedMailbox(UndoDirective directive) {
         Repair repair = directive.getRepair();
@@ -325,7 +342,7 @@ public final class DirectiveApplier {
         }
         return directive.getCommitStartedMs() == 0
                 ? current.getRepair()
-                : findFirstLoss(directive.getCommitStartedMs(), reader)
+                : findFirstLoss(directive, reader)
                         .map(gap -> endRangeAtLoss(current.getRepair(), gap))
                         .orElse(current.getRepair());
     }
