@@ -33,19 +33,29 @@ final class LibraryProtocol {
     static final RpcMethod<AppendEntriesRequest, AppendEntriesResponse> APPEND_ENTRIES = new RpcMethod<>(
             "raft.AppendEntries",
             AppendEntriesRequest.parser(),
-            AppendEntriesResponse.parser(),
+            new NonMergingParser<>(AppendEntriesResponse.parser(), AppendEntriesResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.REPLICATION);
     static final RpcMethod<RequestVoteRequest, RequestVoteResponse> REQUEST_VOTE = new RpcMethod<>(
-            "raft.RequestVote", RequestVoteRequest.parser(), RequestVoteResponse.parser(), TrafficClass.CONTROL);
+            "raft.RequestVote",
+            RequestVoteRequest.parser(),
+            new NonMergingParser<>(RequestVoteResponse.parser(), RequestVoteResponse.ERRORRESPONSE_FIELD_NUMBER),
+            TrafficClass.CONTROL);
     static final RpcMethod<TimeoutNowRequest, TimeoutNowResponse> TIMEOUT_NOW = new RpcMethod<>(
-            "raft.TimeoutNow", TimeoutNowRequest.parser(), TimeoutNowResponse.parser(), TrafficClass.CONTROL);
+            "raft.TimeoutNow",
+            TimeoutNowRequest.parser(),
+            new NonMergingParser<>(TimeoutNowResponse.parser(), TimeoutNowResponse.ERRORRESPONSE_FIELD_NUMBER),
+            TrafficClass.CONTROL);
     static final RpcMethod<InstallSnapshotRequest, InstallSnapshotResponse> INSTALL_CHECKPOINT = new RpcMethod<>(
             "raft.InstallCheckpoint",
-            InstallSnapshotRequest.parser(),
-            InstallSnapshotResponse.parser(),
+            new NonMergingParser<>(InstallSnapshotRequest.parser(), InstallSnapshotRequest.META_FIELD_NUMBER),
+            new NonMergingParser<>(
+                    InstallSnapshotResponse.parser(), InstallSnapshotResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.BULK);
-    static final RpcMethod<GetFileRequest, GetFileResponse> GET_FILE =
-            new RpcMethod<>("raft.GetFile", GetFileRequest.parser(), GetFileResponse.parser(), TrafficClass.BULK);
+    static final RpcMethod<GetFileRequest, GetFileResponse> GET_FILE = new RpcMethod<>(
+            "raft.GetFile",
+            GetFileRequest.parser(),
+            new NonMergingParser<>(GetFileResponse.parser(), GetFileResponse.ERRORRESPONSE_FIELD_NUMBER),
+            TrafficClass.BULK);
     static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT = new RpcMethod<>(
             "raft.Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser(), TrafficClass.CONTROL);
     static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =

@@ -18,7 +18,7 @@ final class LibrarySetup {
         // Each thread would pool 256 send buffers, which grow to the largest append that they have held, up to 4 MiB.
         System.setProperty("jraft.max_collector_size_per_thread", "0");
         // The library's message classes predate protobuf 21.7, so crafted input can make their parsing slow
-        // (CVE-2022-3171). They parse only local files and the messages of authenticated nodes.
+        // (CVE-2022-3171). NonMergingParser refuses such input from the network.
         System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
         loadKeepingSignalHandler();
         PatchedNodeImpl.checkPrivateMembers();
