@@ -26,6 +26,7 @@ import org.mailrewind.raft.jraft.JRaftNode;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.server.config.Addresses;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.NodeConfiguration;
@@ -86,6 +87,7 @@ final class StorageNode {
                 context.registry));
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         agent.start();
+        shards.startHashWrapping(PasswordHashes::wrapIfWeak);
         context.bindAdminPort(new AdminServer(
                 context.credentials.tokens(),
                 agent,

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mailrewind.client.ShardMethods;
@@ -62,6 +63,8 @@ public final class ShardHost implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-comparison-"));
     private final ScheduledExecutorService erasureTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-erasure-"));
+    private final ScheduledExecutorService hashingTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-hashing-"));
     private final ReplaySegmentUpdater segmentUpdater;
     private final ScheduledExecutorService warmUpTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
@@ -129,6 +132,17 @@ public final class ShardHost implements AutoCloseable {
         return Timer.builder("mailrewind.shard.request")
                 .description("Mailbox requests, from their arrival at the leader to the response")
                 .register(registry);
+    }
+
+    /** Starts applying {@code wrapIfWeak} to the stored password hashes of the led shards, on one background thread. */
+    public void startHashWrapping(UnaryOperator<String> wrapIfWeak) {
+        long intervalMs = PasswordHashWrapper.CHECK_INTERVAL.toMillis();
+        hashingTimer.scheduleWithFixedDelay(
+                createHashWrapper(wrapIfWeak)::wrapDueShards, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    PasswordHashWrapper createHashWrapper(UnaryOperator<String> wrapIfWeak) {
+        return new PasswordHashWrapper(replicas.values(), wrapIfWeak);
     }
 
     /** Leaves the times of {@link #startMaintenance} to the caller, so that a simulation is repeatable. */
@@ -343,6 +357,8 @@ public final class ShardHost implements AutoCloseable {
         timer.close();
         resources.engine.setCompactionDeferred(false);
         scrubTimer.close();
+        hashingTimer.shutdownNow();
+        hashingTimer.close();
         warmUpTimer.shutdownNow();
         warmUpTimer.close();
         segmentUpdater.close();

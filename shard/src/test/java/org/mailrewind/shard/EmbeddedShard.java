@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.ControlClient;
 import org.mailrewind.client.MailboxClient;
@@ -58,6 +59,10 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         group.startLeadership(Epochs.createFirstTerm(group.getTerm())).join();
         host.startMaintenance();
         group.readBarrier().join();
+    }
+
+    PasswordHashWrapper createHashWrapper(UnaryOperator<String> wrapIfWeak) {
+        return host.createHashWrapper(wrapIfWeak);
     }
 
     /** Creates a mailbox and waits for it. A {@code quotaBytes} of zero means no limit. */

@@ -150,7 +150,9 @@ public final class Login {
             return CompletableFuture.completedFuture(account.getLoginEpoch() == epoch);
         }
         String hash = account.getPasswordHash();
-        return verifier != null && account.getLoginEpoch() == INITIAL_EPOCH && !PasswordHashes.isWeak(hash)
+        return verifier != null
+                        && account.getLoginEpoch() == INITIAL_EPOCH
+                        && (!PasswordHashes.isWeak(hash) || PasswordHashes.isWrapped(hash))
                 ? verifier.apply(hash)
                 : CompletableFuture.completedFuture(hash.equals(passwordHash));
     }

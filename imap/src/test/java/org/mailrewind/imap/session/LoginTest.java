@@ -63,6 +63,24 @@ class LoginTest {
         }
     }
 
+    @Test
+    void wrappedHashKeepsTheSession() {
+        account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
+        Login weakLogin = Login.readCurrent(
+                _ -> CompletableFuture.completedFuture(
+                        MailboxResponse.newBuilder().setAccount(account).build()),
+                new Address(account.getAddress()));
+        try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
+            weakLogin.upgradeWeakHash(verifier, "secret");
+            account.setPasswordHash(PasswordHashes.wrapIfWeak(account.getPasswordHash()))
+                    .setLoginEpoch(1);
+
+            weakLogin.checkUnlessEnforced();
+
+            assertThat(weakLogin.getEpoch()).isOne();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1,rehashed", "0,old"})
     void sessionsShareALimitUntilThePasswordChanges(long firstEpoch, String laterHash) {

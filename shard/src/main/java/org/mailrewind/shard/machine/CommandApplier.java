@@ -91,6 +91,7 @@ final class CommandApplier {
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
             case RECORD_GAP -> new GapCommands(shard).recordGap(command.getRecordGap(), undoApplier);
+            case WRAP_PASSWORD_HASH -> new ControlCommands(shard).wrapPasswordHash(command.getWrapPasswordHash());
             case COMPACT_SEGMENT -> {
                 shard.compactSegment(command.getCompactSegment());
                 yield true;

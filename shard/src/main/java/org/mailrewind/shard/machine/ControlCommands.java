@@ -19,6 +19,7 @@ import org.mailrewind.model.proto.DeleteMailbox;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.shard.proto.WrapPasswordHash;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardWriter;
@@ -140,6 +141,18 @@ final class ControlCommands {
         if (request.hasQuotaBytes()) {
             mailbox.setQuotaBytes(request.getQuotaBytes());
         }
+    }
+
+    /** Returns whether the hash was replaced. A deleted mailbox counts, because an undo can restore it. */
+    boolean wrapPasswordHash(WrapPasswordHash command) {
+        MailboxId id = new MailboxId(command.getMailboxId());
+        StoredAccount account = shard.findAccount(id);
+        StoredMailbox mailbox = shard.findMailbox(id);
+        if (account == null || mailbox == null || mailbox.getLoginEpoch() != command.getLoginEpoch()) {
+            return false;
+        }
+        shard.putAccount(new StoredAccount(id, account.address(), command.getPasswordHash(), "", account.batchId()));
+        return true;
     }
 
     private void setAlias(SetAlias request) {
