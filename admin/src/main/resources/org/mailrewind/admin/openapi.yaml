@@ -605,10 +605,10 @@ components:
               pid: {type: [integer, "null"]}
               data_directory: {type: [string, "null"]}
               admin_port: {type: integer}
-              imap_port: {type: integer}
-              imaps_port: {type: integer}
-              smtp_port: {type: integer}
-              lmtp_port: {type: integer}
+              imap_port: {type: integer, description: Zero without this listener}
+              imaps_port: {type: integer, description: Zero without this listener}
+              smtp_port: {type: integer, description: Zero without this listener}
+              lmtp_port: {type: integer, description: Zero without this listener}
               coordinator: {type: boolean, description: Holds a coordinator replica}
               replicas: {type: integer}
               leaders: {type: integer}

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,11 +44,13 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
+import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
 import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.state.CoordinatorStateMachine;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MemoryBudget;
@@ -76,6 +79,7 @@ class AdminServerTest {
     private static final int LARGE_EMAIL_BYTES = 48 << 20;
     private static final String LARGE_EMAIL_REQUEST = "GET /api/v1/mailboxes/bob@example.com/emails/" + LARGE_EMAIL_ID;
 
+    private static InMemoryNetwork network;
     private static AdminServer server;
     private static InetSocketAddress address;
     private static HttpClient client;
@@ -84,7 +88,7 @@ class AdminServerTest {
     static void startNode(@TempDir Path directory) throws IOException {
         MeterRegistry registry = new SimpleMeterRegistry();
         NodeAddress node = new NodeAddress("admin-test", 1);
-        InMemoryNetwork network = new InMemoryNetwork();
+        network = new InMemoryNetwork();
         RpcServer rpcServer = network.newServer(node);
         RpcClient rpc = network.newClient(node);
         rpcServer.register(ShardMethods.CONTROL, _ -> completedFuture(ControlResponse.getDefaultInstance()));
@@ -288,6 +292,25 @@ class AdminServerTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 401", "HTTP/1.1 404");
         }
+    }
+
+    @Test
+    void refusedAdditionOfANodeKeepsItsAnswerUnderItsKey() throws Exception {
+        StatusResponse.Builder status = StatusResponse.newBuilder();
+        status.getReportBuilder().getDescriptionBuilder().setRpcAddress("other:2");
+        AtomicReference<StatusResponse> response = new AtomicReference<>(status.build());
+        network.newServer(new NodeAddress("added", 2))
+                .register(NodeMethods.GET_STATUS, _ -> completedFuture(response.get()));
+        HttpRequest request = createRequest(
+                        "POST /api/v1/cluster/nodes", ADMIN, "{\"name\": \"storage2\", \"rpc_address\": \"added:2\"}")
+                .header("Idempotency-Key", "addition")
+                .build();
+        assertThat(sendUntilAvailable(request).body()).contains("advertises other:2");
+
+        status.getReportBuilder().getDescriptionBuilder().setRpcAddress("added:2");
+        response.set(status.build());
+
+        assertThat(sendUntilAvailable(request).body()).contains("conflict", "advertises other:2");
     }
 
     private static MailboxResponse answerMailboxRequest(MailboxRequest request) {

@@ -703,6 +703,31 @@ class ConsoleIT {
     }
 
     @Test
+    void showsAnUnknownOperationAnIncompleteCancellationAndNoAbsentPort() throws Exception {
+        String address = CLUSTER.createMailbox();
+        CLUSTER.deliver(address, "invoice");
+        String point = CLUSTER.setFilter("keep;");
+        String undoId = runUndo(point, "--cancel-operation", purgeInbox(address));
+        browser.openConsole(CLUSTER, "storage1");
+        browser.getDriver().executeScript("""
+                const [undoId, originalFetch] = [arguments[0], fetch];
+                window.fetch = async (url, options) => {
+                  const response = await originalFetch(url, options);
+                  const body = await response.json();
+                  const fields = { kind: "unknown", cancelled_by: [], incomplete_cancellations: [undoId] };
+                  body.operations?.forEach((operation) => Object.assign(operation, fields));
+                  body.nodes?.forEach((node) => Object.assign(node, { imap_port: 143, smtp_port: 0 }));
+                  return Response.json(body, response);
+                };
+                """, undoId);
+        browser.signIn(CLUSTER, "admin.token");
+
+        browser.waitForText("main", "Purge or mailbox deletion; the cancellation by " + undoId + " skipped mailboxes");
+        showView("Cluster");
+        browser.waitForText("tr", "143 –");
+    }
+
+    @Test
     void latencyIsUnknownWithoutAFrontend() throws Exception {
         openReplayedUndo();
         signIn("admin.token");

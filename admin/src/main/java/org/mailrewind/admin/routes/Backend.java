@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
@@ -117,11 +116,15 @@ public final class Backend {
         try {
             precondition.check();
         } catch (RefusedException refusal) {
-            if (!isUpgraded()) {
-                throw refusal;
-            }
-            submit(request, Command.newBuilder().setRefuse(refusal.getFailure()));
+            submitRefusal(request, refusal);
         }
+    }
+
+    private void submitRefusal(Request request, RefusedException refusal) throws InterruptedException {
+        if (!isUpgraded()) {
+            throw refusal;
+        }
+        submit(request, Command.newBuilder().setRefuse(refusal.getFailure()));
     }
 
     /** Removes the entry of {@link #recordAction} if {@code failure} is a shard's refusal, and returns whether it did. */
@@ -160,16 +163,18 @@ public final class Backend {
     }
 
     /** Refuses a script that a node could not compile, also after it has gone back to its earlier release. */
-    String checkFilterAvailable(String source) {
+    void checkFilterAvailable(Request request, String source) throws InterruptedException {
         FeatureLevel level = Arguments.compileFilter(source).getRequiredLevel();
         if (!Topologies.getFeatureLevel(getTopology()).isAtLeast(level)) {
             String requirement = level == FeatureLevel.RELEASE_0_3
                     ? "regex needs release 0.3.0"
                     : "variables, spamtest and duplicate need release 0.2.0";
-            throw new ApiException(
-                    ApiException.Code.CONFLICT, requirement + " on every node; finish the upgrade first");
+            submitRefusal(
+                    request,
+                    new RefusedException(
+                            FailureCode.FAILURE_CODE_NOT_PERMITTED,
+                            requirement + " on every node; finish the upgrade first"));
         }
-        return source;
     }
 
     /** Returns the id of the request's shard write number {@code sequence}, from 1. It is the same on every node. */

@@ -3,11 +3,12 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
-import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -44,8 +45,10 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 .setName(fields.getText("name"))
                 .setRpcAddress(NodeAddress.parse(fields.getText("rpc_address")).toString())
                 .setZone(fields.findText("zone").orElse(""));
-        checkNodeAgrees(node.build());
-        checkSoleNodeKnows(node.build());
+        backend.checkPrecondition(request, () -> {
+            checkNodeAgrees(node.build());
+            checkSoleNodeKnows(node.build());
+        });
         return changeMembership(request, Command.newBuilder().setAddNode(node));
     }
 
@@ -62,8 +65,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 .exceptionally(_ -> added.toBuilder().clearZone().build())
                 .join();
         if (!reported.getRpcAddress().equals(added.getRpcAddress())) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED,
                     added.getName() + " was not added: the node at " + added.getRpcAddress() + " advertises "
                             + reported.getRpcAddress() + "; give that as --address");
         }
@@ -73,8 +76,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                         .orElse(added.getZone())
                 : reported.getZone();
         if (!added.getZone().isEmpty() && !added.getZone().equals(zone)) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED,
                     added.getName() + " cannot join zone " + added.getZone() + ", because its zone is '" + zone
                             + "'; set the zone in its entry of cluster.storage_nodes, and restart it");
         }
@@ -104,8 +107,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
                 .join()
                 .getSeedsList();
         if (!seeds.contains(added.getRpcAddress())) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED,
                     name + " is the only storage node, and would create a second cluster if it lost its disk. Start "
                             + added.getName() + ", append "
                             + added.getName() + " at " + added.getRpcAddress() + " to cluster.storage_nodes on " + name

@@ -81,7 +81,7 @@ public record FilterRoutes(Backend backend) {
 
     private JsonNode setFilter(Request request) throws InterruptedException {
         String source = Arguments.checkFilter(request.readFields("source").getText("source"));
-        backend.checkFilterAvailable(source);
+        backend.checkFilterAvailable(request, source);
         long version = backend.submit(request, Command.newBuilder().setSetFilter(source));
         Filter filter = backend.query(createFilterQuery().setId(version).setWaitMs(Backend.COMPLETION_WAIT_MS))
                 .getFilters(0);

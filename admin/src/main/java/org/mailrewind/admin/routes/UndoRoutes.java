@@ -97,6 +97,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     private JsonNode repair(Request request) throws InterruptedException {
         Fields fields = request.readFields(REPAIR_FIELDS.toArray(String[]::new));
         Repair repair = parseRepair(fields, backend.getTimeMs());
+        backend.checkFilterAvailable(request, repair.getFilterSource());
         checkTimesUsable(repair.getSince(), repair.getUntil());
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
@@ -279,10 +280,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                         text -> Arguments.parseId("operation", Names.OPERATION_PREFIX, text)))
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
-        fields.findText("filter")
-                .map(Arguments::checkFilter)
-                .map(backend::checkFilterAvailable)
-                .ifPresent(repair::setFilterSource);
+        fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
         fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("until", text, nowMs)));
         Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);

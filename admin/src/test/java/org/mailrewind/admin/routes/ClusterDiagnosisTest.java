@@ -44,6 +44,7 @@ class ClusterDiagnosisTest {
                             NodeDescription.newBuilder().setName("frontend1").setRole(NodeRole.NODE_ROLE_FRONTEND)));
 
     private Map<Integer, String> diskShortagesByNodeId = Map.of();
+    private Map<Integer, String> advertisedAddressesByNodeId = Map.of();
     private Map<Integer, StateDigest> digestsByNodeId = Map.of();
 
     /** What every storage node answers beside its own report. */
@@ -108,6 +109,12 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void otherAdvertisedAddressIsAWarning() {
+        advertisedAddressesByNodeId = Map.of(4, "192.0.2.4:4");
+        assertOnlyWarning("storage4 was added as host:4 but advertises 192.0.2.4:4");
+    }
+
+    @Test
     void sharedZoneIsAWarning() {
         topology.getShardsBuilder(2).clearReplicas().addAllReplicas(List.of(1, 2, 3));
 
@@ -165,6 +172,8 @@ class ClusterDiagnosisTest {
                 .setDescription(node.getDescription())
                 .setDiskShortage(diskShortagesByNodeId.getOrDefault(node.getId(), ""))
                 .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber());
+        Optional.ofNullable(advertisedAddressesByNodeId.get(node.getId()))
+                .ifPresent(report.getDescriptionBuilder()::setRpcAddress);
         Topology current = topology.build();
         for (int group : Topologies.listHostedGroups(current, node.getId())) {
             boolean leader = Topologies.getPlacement(current, group).getReplicas(0) == node.getId();

@@ -338,6 +338,16 @@ final class ClusterCommands extends BaseCommand {
                 .addAll(status.path("nodes")
                         .valueStream()
                         .filter(node -> node.path("role").asText().equals(role))
+                        .map(ClusterCommands::omitAbsentPorts)
                         .toList());
+    }
+
+    /** The API reports port 0 for a listener that a node does not have. */
+    private static JsonNode omitAbsentPorts(JsonNode node) {
+        JsonNode copy = node.deepCopy();
+        copy.properties()
+                .removeIf(field ->
+                        field.getKey().endsWith("_port") && field.getValue().asInt() == 0);
+        return copy;
     }
 }

@@ -109,6 +109,26 @@ class CommandLineTest {
     }
 
     @Test
+    void operationListShowsAnUnknownKindAndIncompleteCancellations() {
+        addReply(
+                200,
+                "{'operations': [{'operation_id': 'op1', 'kind': 'unknown', 'mailbox': null, 'folder': null,"
+                        + " 'cancelled_by': [], 'incomplete_cancellations': ['u1', 'u2']}]}");
+        assertThat(execute("operation", "list")).isZero();
+        assertThat(output.toString())
+                .containsPattern("CANCELLED BY +INCOMPLETE CANCELLATIONS\nop1 +unknown( +-)+ +u1, u2\n");
+    }
+
+    @Test
+    void statusShowsNoPortForAnAbsentListener() {
+        addReply(
+                200,
+                "{'healthy': true, 'nodes': [{'role': 'frontend', 'imap_port': 143, 'smtp_port': 0, 'lmtp_port': 24}]}");
+        assertThat(execute("cluster", "status")).isZero();
+        assertThat(output.toString()).containsPattern("143 +- +24\n");
+    }
+
+    @Test
     void anOptionValueMayBeTheNameOfACommand() {
         assertThat(execute("--retry-timeout", "cluster", "snapshot", "list")).isEqualTo(2);
         assertThat(errorOutput.toString()).contains("Invalid value for option '--retry-timeout'");
