@@ -16,11 +16,23 @@
 - **Tests:** `CommandLineTest.weakHashesAreWrappedFromFeatureLevel3`, which failed without the fix, and `PasswordHashesTest`. `weak_hash_stays_until_login.py` exits with 0.
 - **`POST /mailboxes`** stored weak hashes unchanged, and now wraps them with the same function. A batch of distinct ones costs the node as much as a batch of `PLAIN`
   passwords. `AdminRetryIT.repeatedCreationStoresAWrappedWeakHash` failed without the fix, and the script exits with 0 with `--api`.
-- **What remains:** a hash that was stored below level 3 stays until its first login (`weak_hash_of_earlier_release_stays.py`). A background task of the leader could wrap
-  it; none was built.
 
-## CVE-2022-3171 grants nothing here
+## Hashes of an earlier release
 
-It slows the parsing of crafted messages. SOFAJRaft's classes parse local files, and the Raft messages that arrive on the internal port. That port requires a
-certificate of the cluster's authority, unless it is on loopback or the operator has declared the network trusted. Whoever may send there can also send any
-mailbox or control request, including a mailbox's deletion, so the flaw crosses no boundary. Removing it would take a fork of the library's generated code.
+- **Symptom:** a hash that was stored below level 3 stayed until its first login (`weak_hash_of_earlier_release_stays.py`).
+- **Fix:** `PasswordHashWrapper` reads a shard's accounts once in each term of its leader, and logs the wrapped hash with the login epoch that it read. A password change
+  in between wins. Deleted mailboxes count, because an undo can restore them. A session without an epoch verifies its password against the wrapped hash, and stays open.
+- **Cost:** one scan of the accounts per leader change, and one Argon2id hash and one write per weak hash, on one thread per node. The old value stays in the
+  node's files until they are compacted.
+- **Tests:** `PasswordHashWrapperTest`, which failed when the command ignored the epoch and skipped deleted mailboxes, and `LoginTest.wrappedHashKeepsTheSession`, which
+  failed without the fix. The script passes.
+
+## CVE-2022-3171
+
+- **Symptom:** SOFAJRaft's generated classes copy a singular embedded message each time that it occurs again. An `InstallSnapshotRequest` of 400 KB that repeats its
+  `meta` took 5 s to parse on a busy machine. Only a peer with the cluster's secret can send one, and it could also delete any mailbox.
+- **Options:** the library's jar has its `.proto` files, but regenerated classes would have to shadow the library's by class path order. That was not tried.
+- **Fix:** six of the ten messages that the library parses from the network have one such field, and no embedded message has another. `NonMergingParser` counts its
+  occurrences first, and refuses more than one. The node's own files are not checked.
+- **Cost:** one pass over the tags of each response. It was not measured.
+- **Test:** `LibraryProtocolTest` finds those fields by reflection, and failed for all six without the fix.

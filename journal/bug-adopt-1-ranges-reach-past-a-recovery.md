@@ -20,6 +20,19 @@ decide those deliveries too. The cancelled clients therefore have their own end.
 
 **Cost.** A commit that begins within 1 s after a lossy recovery also ends at it.
 
-**What remains.** If the coordinator and a shard both lose a commit, only the times relate it to the gap. A survivor whose clock, at the
-recovery, is more than 1 s before the start of that commit leaves the range open. Taking the last lossy gap regardless of its time would make
-a commit that merely never reached the shard end at an unrelated, earlier recovery. This case comes from reading the code.
+## A slow clock at the recovery
+
+**How it showed.** If the coordinator and a shard both lost a commit, only the times related it to the gap. With the survivor's clock
+10 minutes behind, the repeated commit cancelled a later `APPEND` (`slow_clock_extends_adopted_commit.py`).
+
+**Options.** Taking the last lossy gap regardless of its time would end a commit that merely never reached the shard at an unrelated, earlier
+recovery. Sending each shard's number of gaps with the commit is exact, but every shard would have to store all those numbers.
+
+**Fix.** The number of the coordinator's recoveries orders the two without a clock. A commit and a filter carry that number, and a gap stores
+the one of its catch-up. A gap with a higher number was caught up by a coordinator that may have lost the command, so the range ends there.
+An adopted snapshot uses the number of its adoption, less one. After two recoveries of the coordinator, the first with a slow clock, it can
+therefore get the second gap's position. The adopted commit still ends at the first.
+
+**Tests.** `ForcedRecoveryTest.adoptedCommitEndsAtTheFirstRecoveryAfterItsEpochDespiteASlowClock` and
+`cancellationUntilAnAdoptedPointEndsAtTheRecoveryDespiteASlowClock`, and `CommandsTest.adoptedCommitKeepsTheRecoveryEpochOfItsStart`, failed
+with the fix disabled. The script passes.

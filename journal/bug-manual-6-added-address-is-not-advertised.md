@@ -7,6 +7,6 @@
 **Cause.** Heartbeats identify a node by the text of its advertised address, whereas status counts any answer.
 
 **Fix.** `ClusterRoutes.checkNodeAgrees` refuses an address that the node does not advertise. For a node that starts after it was added,
-`cluster status` has a warning, which no test covers.
+`cluster status` has a warning, which `ClusterDiagnosisTest.otherAdvertisedAddressIsAWarning` covers.
 
 **Test.** `PlacementIT.additionIsRefusedIfItContradictsTheNode` failed without the fix. `operator/node_with_other_address_is_reported_up` passes.

@@ -6,7 +6,12 @@
 
 **Cause.** The filter counts as activated at its adoption.
 
-**Open.** No fix was run. Using the filter's time of acceptance was rejected by reading: a shard that lacked the filter activates it only at the adoption,
-so the undo would silently leave the operation in effect there. A fix needs each shard's time of activation.
+**Fix.** An adopted filter has its time of acceptance, and the coordinator compares an adopted operation with that. This alone would be wrong:
+a shard that lacked the filter activates it only at the adoption, so the undo would silently leave the operation in effect there. Each shard
+therefore compares the two positions, and refuses the undo if the operation is first.
 
-**Tests.** `adopted_filter_refuses_later_operation.py` is expected to fail.
+`--revert` had the same refusal. It needs no such check, because a commit's directive activates the filter. Its test also showed that an adopted
+commit counted as no earlier than its adoption, so a rewind point after it was accepted. It now has its own time.
+
+**Tests.** `CommandsTest.adoptedFilterPrecedesTheOperationsAndCommitsAfterItsAcceptance` and
+`ForcedRecoveryTest.adoptedOperationIsCancelledOnlyIfItFollowsTheRewindPoint` failed without the fix. `adopted_filter_refuses_later_operation.py` passes.
