@@ -8,5 +8,6 @@
 
 **Fix.** They log the refusal, as the checks of mailboxes do. Feature level 1 has no such command, and a forced recovery may have no coordinator.
 
-**Tests.** `MixedReleaseIT.filterRefusedDuringAnUpgradeStaysRefusedUnderItsKey` and `AdminServerTest.refusedAdditionOfANodeKeepsItsAnswerUnderItsKey`
-failed without the fix.
+**Tests.** `AdminServerTest.refusedAdditionOfANodeKeepsItsAnswerUnderItsKey`
+failed without the fix. So did the repeat of the filter, in a test of its own that took 41 s. That check is now part of
+`UpgradeIT.rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend`.

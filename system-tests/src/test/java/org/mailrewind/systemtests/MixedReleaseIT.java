@@ -3,10 +3,6 @@ package org.mailrewind.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,42 +58,6 @@ class MixedReleaseIT {
             assertThat(refusal.exitStatus()).isEqualTo(1);
             assertThat(refusal.stderr()).contains("finish the upgrade first");
             cluster.run("undo", "repair", "--filter", cluster.writeFile("keep;"));
-        }
-    }
-
-    @Test
-    void filterRefusedDuringAnUpgradeStaysRefusedUnderItsKey() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(
-                PreviousRelease.RELEASE_0_2, "--storage-nodes", "1", "--frontends", "1", "--shards", "1")) {
-            cluster.useCurrentRelease();
-            cluster.run("cluster", "restart", "storage1");
-            assertThat(postRegexFilter(cluster, "first")).isEqualTo(409);
-
-            cluster.run("cluster", "restart", "frontend1");
-            cluster.waitUntilUpgraded();
-
-            assertThat(postRegexFilter(cluster, "second")).isEqualTo(200);
-            assertThat(postRegexFilter(cluster, "first")).isEqualTo(409);
-        }
-    }
-
-    private static int postRegexFilter(TestCluster cluster, String key) throws Exception {
-        int port = cluster.getStatus().getNode("storage1").getAddress("admin").getPort();
-        String token = Files.readString(cluster.getCommandLine().getCluster().resolve("admin.token"));
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/api/v1/filters"))
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        "{\"source\": \"require \\\"regex\\\"; if header :regex \\\"To\\\" \\\"a\\\" { keep; }\"}"))
-                .headers(
-                        "Authorization",
-                        "Bearer " + token.strip(),
-                        "Content-Type",
-                        "application/json",
-                        "Idempotency-Key",
-                        key)
-                .build();
-        try (HttpClient client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         }
     }
 

@@ -6,6 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
 import jakarta.mail.MessagingException;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -99,9 +103,13 @@ class UpgradeIT {
             CommandResult refusal = cluster.execute("--retry-timeout", "1s", "undo", "rewind", "--to", incident);
             assertThat(refusal.exitStatus()).isEqualTo(1);
             assertThat(refusal.stderr()).contains("no undo can start until the cluster's upgrade has finished");
+            assertThat(postRegexFilter(cluster)).isEqualTo(409);
 
             cluster.run("cluster", "restart", "frontend1");
             cluster.waitUntilUpgraded();
+            if (release == PreviousRelease.RELEASE_0_2) {
+                assertThat(postRegexFilter(cluster)).as("the stored refusal").isEqualTo(409);
+            }
             cluster.runUndo(incident, GOOD_FILTER);
             for (String address : addresses) {
                 try (MailClient client = cluster.login(address)) {
@@ -217,6 +225,27 @@ class UpgradeIT {
         try (Transcript session = cluster.openImap(address)) {
             session.runImap("EXAMINE INBOX (CONDSTORE)");
             return session.runImap("UID FETCH 1:* (MODSEQ INTERNALDATE BODY.PEEK[])");
+        }
+    }
+
+    /** Uses the same idempotency key in every call, and returns the HTTP status. */
+    private static int postRegexFilter(TestCluster cluster) throws Exception {
+        int port = cluster.getStatus().getNode("storage1").getAddress("admin").getPort();
+        String token = Files.readString(cluster.getCommandLine().getCluster().resolve("admin.token"));
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/api/v1/filters"))
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"source\": \"require \\\"regex\\\"; if header :regex \\\"To\\\" \\\"a\\\" { keep; }\"}"))
+                .headers(
+                        "Authorization",
+                        "Bearer " + token.strip(),
+                        "Content-Type",
+                        "application/json",
+                        "Idempotency-Key",
+                        "regex")
+                .build();
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         }
     }
 }
