@@ -10,3 +10,6 @@
 `cluster status` has a warning, which `ClusterDiagnosisTest.otherAdvertisedAddressIsAWarning` covers.
 
 **Test.** `PlacementIT.additionIsRefusedIfItContradictsTheNode` failed without the fix. `operator/node_with_other_address_is_reported_up` passes.
+
+**A front-end's address** has no RPC listener, so `add-node` takes it for a node that has yet to start. With its admin, IMAP and SMTP ports, each added
+node got no replica within 8 s, status called it down and named `remove-node`, and that command restored health.
