@@ -1,11 +1,14 @@
 package org.mailrewind.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.Sha256;
 
 /**
  * A shard leader's record of the recipients that refused an email which other recipients stored. SMTP has one reply for them
@@ -17,11 +20,17 @@ public final class RecipientDeferrals {
     private static final int MAX_ENTRY_COUNT = 4096;
 
     /** Exceeds the interval between an MTA's early retries. */
-    private static final Duration TIMEOUT = Duration.ofHours(2);
+    public static final Duration TIMEOUT = Duration.ofHours(2);
 
     private record Deferral(ByteString fingerprint, FailureCode code, long startNanos) {}
 
     private final SequencedMap<ByteString, Deferral> deferrals = new LinkedHashMap<>();
+
+    /** Returns a {@code deferral_key}. {@code declaredSizeBytes} is zero for a transaction without SIZE. */
+    public static ByteString computeKey(String sender, long declaredSizeBytes, String recipient) {
+        return ByteString.copyFrom(
+                Sha256.createDigest().digest((sender + '\0' + declaredSizeBytes + " " + recipient).getBytes(UTF_8)));
+    }
 
     /** Applies the {@code deferral_change} of {@code check}. Without one, throws {@link RefusedException} if its key is deferred. */
     public synchronized void applyCheck(CheckRecipient check) {

@@ -1,7 +1,5 @@
 package org.mailrewind.smtp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -14,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
+import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.IpNetwork;
@@ -119,12 +118,10 @@ final class MailTransaction implements AutoCloseable {
     }
 
     CheckRecipient.Builder createCheck(String envelopeAddress) {
-        byte[] deferralKey = EmailIdentity.startFingerprint(getSender())
-                .digest((declaredSizeBytes + " " + envelopeAddress).getBytes(UTF_8));
         // Without SIZE, asking for one byte refuses only a full mailbox.
         return CheckRecipient.newBuilder()
                 .setSizeBytes(Math.max(1, declaredSizeBytes))
-                .setDeferralKey(ByteString.copyFrom(deferralKey));
+                .setDeferralKey(RecipientDeferrals.computeKey(getSender(), declaredSizeBytes, envelopeAddress));
     }
 
     void markChunked() {

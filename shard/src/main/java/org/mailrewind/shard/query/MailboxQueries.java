@@ -85,7 +85,14 @@ public final class MailboxQueries {
         Account.Builder result = describe(account, mailbox);
         if (request.hasCheckRecipient()) {
             // A sender that declares no size is refused once the mailbox is full.
-            Refusals.checkQuota(mailbox, Math.max(1, request.getCheckRecipient().getSizeBytes()), 0);
+            try {
+                Refusals.checkQuota(
+                        mailbox, Math.max(1, request.getCheckRecipient().getSizeBytes()), 0);
+            } catch (RefusedException e) {
+                if (!RecentDeliveries.mayBeRepeat(mailbox, request.getCheckRecipient())) {
+                    throw e;
+                }
+            }
         } else {
             result.setPasswordHash(account.passwordHash());
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {

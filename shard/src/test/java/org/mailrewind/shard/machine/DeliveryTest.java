@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.append;
 import static org.mailrewind.shard.machine.Requests.copy;
 import static org.mailrewind.shard.machine.Requests.createEmail;
@@ -13,7 +14,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.RecipientDeferrals;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
@@ -26,6 +30,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.query.MailboxQueries;
 import org.mailrewind.store.StoredMailbox;
 
 class DeliveryTest extends ShardFixture {
@@ -130,6 +135,47 @@ class DeliveryTest extends ShardFixture {
                 .isTrue();
         shard.write(deliver("discarded"));
         assertThat(shard.readMailbox(StoredMailbox::getUsedBytes)).isEqualTo(2L * sizeBytes);
+    }
+
+    @Test
+    void fullMailboxAcceptsTheRecipientOfAPossibleRepeat() {
+        int sizeBytes = createEmail("a").getData().size();
+        ControlRequest.Builder update = ControlRequest.newBuilder();
+        update.getUpdateAccountBuilder().setAddress(Requests.ADDRESS).setQuotaBytes(sizeBytes);
+        shard.control(update);
+        shard.write(deliver("a"), "INBOX");
+        for (int index = 0; index < 30; index++) {
+            shard.write(createFolder("later" + index));
+        }
+
+        checkRecipient("bob@example.net", sizeBytes - 10);
+        checkRecipient("bob@example.net", 0);
+        assertRecipientRefused("carol@example.net", sizeBytes);
+        assertRecipientRefused("bob@example.net", sizeBytes + 5000);
+
+        update.getUpdateAccountBuilder().setQuotaBytes(1);
+        shard.control(update);
+        assertRecipientRefused("bob@example.net", sizeBytes);
+
+        shard.timeMs += RecipientDeferrals.TIMEOUT.toMillis() + 1;
+        update.getUpdateAccountBuilder().setQuotaBytes(sizeBytes);
+        shard.control(update);
+        assertRecipientRefused("bob@example.net", sizeBytes);
+    }
+
+    private void assertRecipientRefused(String sender, long declaredSizeBytes) {
+        assertThatThrownBy(() -> checkRecipient(sender, declaredSizeBytes))
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("quota");
+    }
+
+    private void checkRecipient(String sender, long declaredSizeBytes) {
+        MailboxRequest request = Requests.start()
+                .setCheckRecipient(CheckRecipient.newBuilder()
+                        .setSizeBytes(Math.max(1, declaredSizeBytes))
+                        .setDeferralKey(RecipientDeferrals.computeKey(sender, declaredSizeBytes, Requests.ADDRESS)))
+                .build();
+        shard.readMailbox(mailbox -> MailboxQueries.answer(mailbox.getShard(), mailbox.getId(), request));
     }
 
     @Test

@@ -1,0 +1,12 @@
+# A retry got 452 from the mailbox that its first attempt had filled
+
+- **Found by:** a lead of a model, then reproduced on a cluster.
+- **Symptom:** with a quota of 100 KiB, the repeat of a stored email of 60 KB got 452 at `RCPT`, over SMTP and LMTP. A sender that had missed the 250 would
+  bounce an email that the mailbox has.
+- **Cause:** the delivery exempts a repeat from the quota, but `RCPT` precedes the bytes that identify it.
+- **Fix:** before it refuses, the shard looks in the mailbox's history of the last 2 hours for a delivery with that envelope and about that size. The
+  delivery then decides. A record in the leader's memory would not do, because a failover is the usual cause of the retry.
+- **Cost:** a refused `RCPT` reads up to 1,000 history records. Another email of that sender and size gets its 452 after the data, which in an SMTP
+  transaction with several recipients costs one retry.
+- **Left:** a retry more than 2 hours or 1,000 verbs later, one to a mailbox that has come to exceed its quota, and one below feature level 3 still get 452.
+- **Test:** `DeliveryTest.fullMailboxAcceptsTheRecipientOfAPossibleRepeat` failed without the fix. `retry_is_refused_by_its_own_copy.py` exited with 1, and now with 0.
