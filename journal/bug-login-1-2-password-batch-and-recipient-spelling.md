@@ -9,6 +9,8 @@
 - **Fix:** each batch has its own pool, with half of the node's cores.
 - **Cost:** a batch has half of its former threads.
 - **Test:** `PasswordBatchTest`.
+- **A lead that was not reproduced:** the timeouts of `Proposer` and `MemoryBudget` still run in the common pool. A search of the nodes' code found nothing else that
+  computes or blocks there: a delivery's retry only queues its work. After 500 deliveries and several undos, a thread dump of a storage node showed no worker in that pool.
 
 ## login-2
 
@@ -16,3 +18,6 @@
 - **Cause:** the two spellings counted as two known recipients.
 - **Fix:** the count ignores case, quoting, tags and IDNA spellings. An MTA's alias in `To` still counts, as in the open case of W17.
 - **Test:** `RescannerTest.anotherSpellingIsNoSecondRecipient`.
+- **Other spellings:** that test covers a tag, quoting and IDNA. The alias is reproduced by `rescan_counts_alias_as_recipient.py`, an expected failure of W17.
+  Postfix resolves it before LMTP, and rspamd records `TO_MATCH_ENVRCPT_ALL`. So the stored email cannot be told from spam to the address in `To` with a blind copy
+  for this mailbox, which `emailWithAnUnknownRecipientDoesNotBecomeSpam` requires a rescan to catch. No rule can get both right.

@@ -73,8 +73,8 @@ final class Rescanner {
                     OriginalEmail.appendSpamFlag(content, email.getFirstScan().spamFieldName());
             if (comparison.explainsFirstScan(
                     scanner.scan(new ScanRequest(input.sender(), input.client(), recipients, flaggedContent)))) {
-                throw new UnknownInputException("the first scan may have scored and removed an upstream "
-                        + email.getFirstScan().spamFieldName() + " field");
+                throw new UnknownInputException(
+                        "the first scan may have scored and removed an upstream X-Spam or other spam_header field");
             }
         }
         return buildAnswer(email, reply, comparison.computeDateDrift());

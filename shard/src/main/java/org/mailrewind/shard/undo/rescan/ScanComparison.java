@@ -50,7 +50,8 @@ final class ScanComparison {
             Set<String> before = selectSymbols(first.scoresBySymbol(), pattern);
             Set<String> after = selectSymbols(reply.scoresBySymbol(), pattern);
             if (!before.isEmpty() && !after.isEmpty() && !before.equals(after)) {
-                throw new UnknownInputException("the first scan found " + before + ", and the rescan " + after);
+                throw new UnknownInputException(
+                        "the rescan found " + after + ", and the first scan another symbol of that kind");
             }
         }
         for (String prefix : SIGNATURE_PREFIXES) {

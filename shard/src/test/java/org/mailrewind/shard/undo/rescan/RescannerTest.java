@@ -22,6 +22,7 @@ class RescannerTest {
 
     private final List<ScanRequest> requests = new ArrayList<>();
     private String mtaName = "mx";
+    private String recipient = "ann@example.org";
     private String sender = "s@example.org";
 
     @ParameterizedTest
@@ -177,8 +178,15 @@ class RescannerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Ann@EXAMPLE.org", "ann+tag@example.org"})
-    void anotherSpellingIsNoSecondRecipient(String address) {
+    @CsvSource({
+        "Ann@EXAMPLE.org,ann@example.org",
+        "ann+tag@example.org,ann@example.org",
+        "ann@example.org,\"ann\"@example.org",
+        "ann@bücher.example,ann@xn--bcher-kva.example",
+        "ann@xn--bcher-kva.example,ann@bücher.example"
+    })
+    void anotherSpellingIsNoSecondRecipient(String address, String envelopeAddress) {
+        recipient = envelopeAddress;
         mtaName = "mx (Postfix)";
         assertThatThrownBy(() -> rescan("To: " + address + "|" + RESULT + "||", SPAM))
                 .hasMessageContaining("unknown recipient");
@@ -200,6 +208,23 @@ class RescannerTest {
         sender = envelopeSender;
         assertThat(rescan(RESULT + "FROM_NEQ_ENVFROM(0.00)[a@example.net," + reportedSender + "]||", HAM))
                 .isEqualTo("|");
+    }
+
+    /** The reason goes to the node's log, and a sender can write the fields that the milter does not replace. */
+    @Test
+    void reasonForAKeptVerdictQuotesNoHeaderText() {
+        assertThatThrownBy(() -> rescan(
+                        RESULT + "RCVD_COUNT_SECRET(0.00)[]||",
+                        "{'action': 'no action', 'symbols': {'RCVD_COUNT_ZERO': {'score': 0}}}"))
+                .hasMessageContaining("RCVD_COUNT_ZERO")
+                .hasMessageNotContaining("SECRET");
+        assertThatThrownBy(() -> rescan(
+                        RESULT + "UPSTREAM(7.00)[]|SECRET: Yes||",
+                        _ -> getPostedContent().contains("SECRET")
+                                ? "{'action': 'add header', 'symbols': {'UPSTREAM': {'score': 7}}}"
+                                : HAM))
+                .hasMessageContaining("upstream")
+                .hasMessageNotContaining("SECRET");
     }
 
     @Test
@@ -252,7 +277,7 @@ class RescannerTest {
         String content = stored.replace("|", "\r\n");
         ScanInput input = ScanInput.parse(
                 sender, ("Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
-        ScanAnswer answer = Rescanner.rescan(input, List.of("ann@example.org"), request -> {
+        ScanAnswer answer = Rescanner.rescan(input, List.of(recipient), request -> {
             requests.add(request);
             return RspamdReplies.parse(
                     createReply.apply(request).replace('\'', '"').getBytes(UTF_8));
