@@ -8,6 +8,7 @@
 | Stale sets, written differently over several connections | `StaleMovePropertyTest` sends them over IMAP, without a model: each message moves or is listed, and none is lost. 600 seeds passed, and CI runs 60. The shard's test now sends spanned and copied UIDs. |
 | Repeats with other headers, scripts that read the mailbox, skipped mailboxes, mail during the commit, reverts of reverts | They were generated already, and the test now fails if one never occurs. A count of zero had satisfied that assertion. |
 | Folder hierarchies, `UNCHANGEDSINCE`, time points | Generated. |
+| Expiry | With a negative seed, the horizon advances between the undos and a sweep reclaims history, emails and deleted mailboxes, while the model keeps everything. 5,000 histories passed, with 47,407 expired verbs and 137 expired undos. CI runs 500. |
 | The model copied `mayLackOriginal` | It follows which delivery tracked each id, as the rules state it. |
 | The fault tests' operator never saw a commit refused after an upgrade | It now requires that. |
 
@@ -15,7 +16,7 @@ The spanned UIDs found a bug at once: a skipped message that a later undo had pu
 
 ## Still not covered
 
-- Commands over 500 messages, and expiry. The model replays whole histories of about 12 messages, and knows no horizon. `PagedWriteTest` and `RetentionTest` cover them by example.
+- Commands over 500 messages, and the rows that expire by age, such as forwarded UIDs. The model replays whole histories of about 12 messages. `PagedWriteTest` and `RetentionTest` cover them by example.
 - The model accepts either `compensation` value for a repeated email, and one author wrote both the model and the product for this round's rules.
 - `CutoverChecks` treats a redirect from before level 3 as marked `\Deleted`, as the product does. That row does not say under which UID its message got the flag, so no server
   could do better without reading the history on the apply thread. `LossChecker` still requires that the message had `\Deleted`, and that the expunge named one of its UIDs.

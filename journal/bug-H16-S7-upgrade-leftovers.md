@@ -14,7 +14,7 @@ A large cutover at level 1 still waits for the rise, which no dead node delays a
 
 **A regression (gaps-8).** An independent tester (a model), area gaps, found that such a storage node counted as another installation's when it returned on the
 new release: the installation id had been assigned without it. The id now waits for every storage node, although the level does not.
-`node_absent_during_upgrade_is_foreign.py` exited with 1 for the tester, and exits with 0 now. It has no Java test.
+`node_absent_during_upgrade_is_foreign.py` exited with 1 for the tester, and exits with 0 now. `CoordinatorTest.installationIdWaitsForAStorageNodeThatMissedTheUpgrade` failed with the fix disabled.
 
 **Cost.** A node that is down at the end of an upgrade cannot return on the old release. Until it returns or is removed, the cluster has no
 installation id, as under 0.2.0.

@@ -9,4 +9,5 @@ host name. The `curl` of the upgrade loop had the same mistake, and named `ca.pe
 certificate there instead would have broken the health checks of existing load balancers.
 
 **Test.** `operator/prometheus_job_cannot_scrape_frontend` runs Prometheus with the shipped files. It exited with 1 for the tester
-and exits with 0 now. It now makes the mail certificate's authority a system one, as a public authority is. There is no Java test.
+and exits with 0 now. It now makes the mail certificate's authority a system one, as a public authority is.
+`AlertRulesTest` checks the job's settings without a scrape, and failed with the file of 0.2.0.

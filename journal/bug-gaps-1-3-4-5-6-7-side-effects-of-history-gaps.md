@@ -21,4 +21,5 @@ recovered coordinator. If such a commit really was unfinished, the client's writ
 `ForcedRecoveryTest` failed for both paths with the fix disabled, and `history/recovered_commit_cancels_later_write.py` now exits with 0.
 
 **Tests.** Each script exited with 1 for the tester, and exits with 0 now. `CommandsTest.repeatOfALostCommitCancelsNoLaterWrite` and a check in
-`HistoryGapTest` cover gaps-3 and gaps-5; they were not run without the fix. The other four have only their scripts.
+`HistoryGapTest` cover gaps-3 and gaps-5; they were not run without the fix. The other four have tests that failed with their fix disabled:
+`GroupHostTest` for gaps-1, and two cases of `ShardReplicaTest` for gaps-4, -6 and -7. That of gaps-1 checks the order of the calls, and that of gaps-7 the files' names.

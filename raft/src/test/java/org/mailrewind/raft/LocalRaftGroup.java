@@ -19,6 +19,7 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
     private volatile long appliedIndex;
     private volatile long term;
     private volatile boolean leader;
+    private volatile boolean diskFull;
     private volatile @Nullable String failure;
 
     /**
@@ -51,6 +52,11 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
                 applyExecutor);
     }
 
+    /** While {@code isFull}, every proposal fails with {@code DISK_FULL}. */
+    public void setDiskFull(boolean isFull) {
+        diskFull = isFull;
+    }
+
     /** Becomes a follower; later proposals fail with {@code NOT_LEADER}. */
     public CompletableFuture<Void> stopLeadership() {
         return CompletableFuture.runAsync(
@@ -73,6 +79,9 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
 
     private R applyCommand(ByteString command, @Nullable A attachment) {
         checkLeader();
+        if (diskFull) {
+            throw new RaftException(RaftException.Reason.DISK_FULL, address + " has no space for group " + id);
+        }
         long index = appliedIndex + 1;
         R result = stateMachine.apply(index, command, attachment);
         try {

@@ -6,16 +6,24 @@ import static org.mailrewind.shard.machine.Requests.openFolder;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.InspectUndo;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
@@ -23,9 +31,11 @@ import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.StateMachine;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
@@ -81,16 +91,107 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
         });
     }
 
+    @Test
+    void queuedInspectionIsNotAnsweredFromAStateThatIsBeingRebuilt() throws IOException {
+        CompletableFuture<Void> workersReleased = new CompletableFuture<>();
+        try (ExecutorService undoThread = Executors.newSingleThreadExecutor()) {
+            runWithReplica(
+                    new UndoService(UndoOptions.defaults(), undoThread, new SimpleMeterRegistry()), (replica, _) -> {
+                        undoThread.execute(workersReleased::join);
+                        CompletableFuture<ControlResponse> inspection;
+                        try {
+                            inspection = replica.getUndo()
+                                    .handle(ControlRequest.newBuilder()
+                                            .setInspectUndo(InspectUndo.newBuilder()
+                                                    .setUndo(1)
+                                                    .setAddress(ADDRESS))
+                                            .build());
+                            replica.readBarrier().join();
+                            ((LocalRaftGroup<?, ?>) replica.getGroup())
+                                    .stopLeadership()
+                                    .join();
+                            stateMachine.reset();
+                        } finally {
+                            workersReleased.complete(null);
+                        }
+                        assertThat(getFailureCode(inspection)).isEqualTo(FailureCode.FAILURE_CODE_NOT_LEADER);
+                    });
+        }
+    }
+
+    @Test
+    void resumedShardOnFullDisksServesReadsAndRefusesWrites() throws IOException {
+        runWithReplica((replica, _) -> {
+            LocalRaftGroup<?, ?> group = (LocalRaftGroup<?, ?>) replica.getGroup();
+            group.stopLeadership().join();
+            group.setDiskFull(true);
+            group.startLeadership(Epochs.SKIPPED_TERMS_AT_RESUME + 1).join();
+            replica.getGapService().submitGapIfDue();
+            // The proposer tries three shares of the disk reserve in turn.
+            for (int attempt = 0; attempt < 3; attempt++) {
+                replica.readBarrier().join();
+            }
+
+            replica.checkLeader();
+            assertThat(readInbox(replica).join().hasOpenedFolder()).isTrue();
+
+            group.setDiskFull(false);
+            assertThat(getFailureCode(sendRequest(replica, Requests.createFolder("Work"))))
+                    .isEqualTo(FailureCode.FAILURE_CODE_DISK_FULL);
+
+            replica.getGapService().submitGapIfDue();
+            replica.readBarrier().join();
+            assertThat(sendRequest(replica, Requests.createFolder("Work"))
+                            .join()
+                            .hasFailure())
+                    .isFalse();
+        });
+    }
+
+    /** An import finds an email in any folder only if its file has the name of an export's. */
+    @Test
+    void keptMailIncludesDiscardedEmailsAndHasTheFileNamesOfAnExport() throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.deliver("filed")).join();
+            replica.getControlService()
+                    .handle(ControlRequest.newBuilder()
+                            .setActivateFilter(
+                                    FilterScript.newBuilder().setVersion(1).setSource("discard;"))
+                            .build())
+                    .join();
+            sendRequest(replica, Requests.deliver("discarded")).join();
+
+            stateMachine.keepDiscardedState();
+
+            try (Stream<Path> paths = Files.walk(directory.resolve("kept"))) {
+                assertThat(paths.filter(path -> path.getParent().endsWith("cur")))
+                        .allSatisfy(file -> assertThat(file.getFileName().toString())
+                                .matches("\\d+\\.M\\w+U1\\.mailrewind,S=" + Files.size(file) + ":2,"))
+                        .map(file -> file.getParent().getParent().getFileName().toString())
+                        .containsExactlyInAnyOrder(ADDRESS, ADDRESS + ".discarded");
+            }
+        });
+    }
+
+    private static FailureCode getFailureCode(CompletableFuture<?> response) {
+        return response.handle((_, failure) -> Failures.classify(failure).getCode())
+                .join();
+    }
+
     private interface Scenario {
         void run(ShardReplica replica, WorkerPool requestPool) throws IOException;
     }
 
     /** Runs {@code scenario} on a leader that has one mailbox. */
     private void runWithReplica(Scenario scenario) throws IOException {
+        runWithReplica(new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry()), scenario);
+    }
+
+    private void runWithReplica(UndoService undo, Scenario scenario) throws IOException {
         InMemoryNetwork network = new InMemoryNetwork();
         SimpleMeterRegistry registry = new SimpleMeterRegistry();
         try (RpcClient client = network.newClient(getAddress());
-                UndoService undo = new UndoService(UndoOptions.defaults(), registry);
+                undo;
                 NodeResources resources = new NodeResources(
                         ShardOptions.defaults(directory), network.newServer(getAddress()), client, registry);
                 ShardReplica replica = new ShardReplica(0, directory, resources, this, undo)) {
@@ -121,7 +222,11 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     }
 
     private static CompletableFuture<MailboxResponse> readInbox(ShardReplica replica) {
-        return replica.getMailboxService()
-                .handle(MailboxId.of(new Address(ADDRESS)), openFolder("INBOX").build());
+        return sendRequest(replica, openFolder("INBOX"));
+    }
+
+    private static CompletableFuture<MailboxResponse> sendRequest(
+            ShardReplica replica, MailboxRequest.Builder request) {
+        return replica.getMailboxService().handle(MailboxId.of(new Address(ADDRESS)), request.build());
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -88,6 +91,42 @@ class CoordinatorTest {
         assertThat(coordinator.handleHeartbeat(report).join().getUndoActive()).isFalse();
     }
 
+    @Test
+    @Timeout(60)
+    void installationIdWaitsForAStorageNodeThatMissedTheUpgrade() throws InterruptedException {
+        Topology upgraded = InitialTopology.create(NODES, 1).toBuilder()
+                .setEpoch(5)
+                .clearInstallationId()
+                .setFeatureLevel(FeatureLevel.RELEASE_0_3.getNumber())
+                .build();
+        Semaphore planningCount = new Semaphore(0);
+        Coordinator coordinator = startLeader(() -> {
+            planningCount.release();
+            return upgraded;
+        });
+
+        for (NodeDescription node : NODES) {
+            coordinator
+                    .handleHeartbeat(NodeReport.newBuilder()
+                            .setDescription(node)
+                            .setEpoch(Long.MAX_VALUE)
+                            .build())
+                    .join();
+            if (!node.equals(NODES.getFirst())) {
+                // The command of one planning round applies before the next round.
+                planningCount.drainPermits();
+                planningCount.acquire(2);
+                assertThat(coordinator
+                                .getStateMachine()
+                                .getState()
+                                .getTopology()
+                                .getInstallationId()
+                                .isEmpty())
+                        .isEqualTo(!node.equals(NODES.getLast()));
+            }
+        }
+    }
+
     private static void sendHeartbeats(Coordinator coordinator) {
         List<Long> offsetsMs = List.of(0L, -700L, 300L);
         for (int index = 0; index < NODES.size(); index++) {
@@ -108,19 +147,24 @@ class CoordinatorTest {
 
     private Coordinator startLeader() {
         Topology topology = InitialTopology.create(NODES, 1);
+        return startLeader(() -> topology);
+    }
+
+    private Coordinator startLeader(Supplier<Topology> storedTopology) {
         Coordinator coordinator = new Coordinator(new Coordinator.Options(
                 clock,
                 (request, _) -> {
                     firstShardRequest.complete(request);
                     return shardResponse;
                 },
-                () -> topology,
+                storedTopology,
                 Duration.ofHours(1)));
         LocalRaftGroup<Command, CoordinatorResponse> group = new LocalRaftGroup<>(
                 "coordinator", NodeAddress.parse("host:1"), coordinator.getStateMachine(), scheduler);
         coordinator.attach(group);
         group.startLeadership().join();
-        Command bootstrap = Command.newBuilder().setBootstrap(topology).build();
+        Command bootstrap =
+                Command.newBuilder().setBootstrap(storedTopology.get()).build();
         group.propose(bootstrap.toByteString(), bootstrap).join();
         return coordinator;
     }

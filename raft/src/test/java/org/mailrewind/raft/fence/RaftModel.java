@@ -203,6 +203,16 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         return new State(replicas, Set.of(), EMPTY_DISK, 0, Set.of(), List.of(), 0, "");
     }
 
+    /** Returns whether one leader has committed its log, and every replica has that log and term and no fence. */
+    static boolean isRecovered(State state) {
+        return state.replicas().stream()
+                .filter(leader -> leader.role() == Role.LEADER)
+                .anyMatch(leader -> state.replicas().stream()
+                        .allMatch(replica -> replica.fence().lifted()
+                                && replica.disk().term() == leader.disk().term()
+                                && replica.disk().log().equals(state.committed())));
+    }
+
     List<State> listSuccessors(State state) {
         List<State> successors = new ArrayList<>();
         for (int id = 0; id < VOTERS.size(); id++) {

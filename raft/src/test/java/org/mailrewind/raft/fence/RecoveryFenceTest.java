@@ -3,6 +3,7 @@ package org.mailrewind.raft.fence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,11 @@ class RecoveryFenceTest {
 
     /** Visits every reachable state, breadth first, until one violates an invariant. */
     private static Exploration explore(RaftModel model) {
-        Set<State> visited = new HashSet<>(Set.of(model.createInitialState()));
+        return explore(model, new HashSet<>());
+    }
+
+    private static Exploration explore(RaftModel model, Set<State> visited) {
+        visited.add(model.createInitialState());
         Queue<State> frontier = new ArrayDeque<>(visited);
         while (!frontier.isEmpty()) {
             for (State next : model.listSuccessors(frontier.remove())) {
@@ -51,6 +56,43 @@ class RecoveryFenceTest {
         System.out.println(exploration);
         assertThat(exploration.violation()).isEmpty();
         assertThat(exploration.stateCount()).isGreaterThan(10_000);
+    }
+
+    /** Two further terms let a follower depose a leader that then campaigns again. */
+    @Test
+    void everyReachableStateCanRecoverWithoutAnOperator() {
+        Set<State> states = new HashSet<>();
+        assertThat(explore(new RaftModel(Scenario.RESTORED_DISK, Rule.COMPLETE, 2, 1), states)
+                        .violation())
+                .isEmpty();
+        RaftModel faultless = new RaftModel(Scenario.RESTORED_DISK, Rule.COMPLETE, 4, 0);
+        Set<State> recoverable = new HashSet<>();
+
+        assertThat(states.stream()
+                        .filter(state -> !canRecover(faultless, state, recoverable))
+                        .findAny())
+                .isEmpty();
+        System.out.println(states.size() + " states can recover");
+    }
+
+    /** Searches breadth first, and adds the states on the path that it finds to {@code recoverable}. */
+    private static boolean canRecover(RaftModel model, State start, Set<State> recoverable) {
+        Map<State, State> predecessors = new HashMap<>();
+        for (Queue<State> frontier = new ArrayDeque<>(List.of(start)); !frontier.isEmpty(); ) {
+            State state = frontier.remove();
+            if (RaftModel.isRecovered(state) || recoverable.contains(state)) {
+                for (State step = state; step != null; step = predecessors.get(step)) {
+                    recoverable.add(step);
+                }
+                return true;
+            }
+            for (State next : model.listSuccessors(state)) {
+                if (!next.equals(start) && predecessors.putIfAbsent(next, state) == null) {
+                    frontier.add(next);
+                }
+            }
+        }
+        return false;
     }
 
     @ParameterizedTest

@@ -53,9 +53,11 @@ final class SimulatedShard implements AutoCloseable {
     private final EventQueue events;
     private final CrashPlan crashes;
     private final Database database;
+    private final int maxInlineChangeCount;
     private Term term;
 
-    SimulatedShard(int number, EventQueue events, CrashPlan crashes, Database database) {
+    SimulatedShard(int number, EventQueue events, CrashPlan crashes, Database database, int maxInlineChangeCount) {
+        this.maxInlineChangeCount = maxInlineChangeCount;
         this.number = number;
         this.events = events;
         this.crashes = crashes;
@@ -130,7 +132,7 @@ final class SimulatedShard implements AutoCloseable {
         Term() {
             Random random = events.getRandom();
             Executor workers = events.createUnorderedExecutor(MAX_WORKER_DELAY_MS);
-            UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0)
+            UndoOptions options = new UndoOptions(2, random.nextBoolean() ? CACHE_BYTES : 0, maxInlineChangeCount)
                     // The follower is slow for a quarter of each second.
                     .withSlowNodes(_ -> getTimeMs() % 1_000 < 250);
             engine = new UndoService(options, workers, new SimpleMeterRegistry()).create(this);

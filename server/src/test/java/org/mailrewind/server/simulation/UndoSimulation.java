@@ -75,11 +75,12 @@ final class UndoSimulation implements AutoCloseable {
     private boolean sending = true;
 
     /** There is one shard per database. They must be empty. */
-    UndoSimulation(long seed, CrashPlan crashes, List<Database> databases) {
+    UndoSimulation(long seed, CrashPlan crashes, List<Database> databases, int maxInlineChangeCount) {
         events = new EventQueue(seed);
         random = events.getRandom();
         network = new LossyNetwork(events);
-        databases.forEach(database -> shards.add(new SimulatedShard(shards.size(), events, crashes, database)));
+        databases.forEach(database ->
+                shards.add(new SimulatedShard(shards.size(), events, crashes, database, maxInlineChangeCount)));
         coordinator = new SimulatedCoordinator(
                 events, crashes, shards.size(), (request, _) -> callShard(request), this::checkState);
     }

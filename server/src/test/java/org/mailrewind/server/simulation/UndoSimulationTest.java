@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.StorageEngine;
 
@@ -67,6 +68,13 @@ class UndoSimulationTest {
     }
 
     @Test
+    void keepsEveryPromiseWithStagedCutovers() throws IOException {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(RUN_COUNT, 3); seed++) {
+            simulate(seed, CrashPlan.createNone(), 0);
+        }
+    }
+
+    @Test
     void seedDeterminesTheExecution() throws IOException {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(RUN_COUNT, 6); seed++) {
             assertThat(simulate(seed, CrashPlan.createRandom(seed)))
@@ -76,10 +84,14 @@ class UndoSimulationTest {
     }
 
     private long simulate(long seed, CrashPlan crashes) throws IOException {
+        return simulate(seed, crashes, UndoOptions.defaults().maxInlineChangeCount());
+    }
+
+    private long simulate(long seed, CrashPlan crashes, int maxInlineChangeCount) throws IOException {
         for (Database database : databases) {
             database.clear();
         }
-        try (UndoSimulation simulation = new UndoSimulation(seed, crashes, databases)) {
+        try (UndoSimulation simulation = new UndoSimulation(seed, crashes, databases, maxInlineChangeCount)) {
             return simulation.run();
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("Failed with -Dsimulation.seed=" + seed + " and " + crashes, e);

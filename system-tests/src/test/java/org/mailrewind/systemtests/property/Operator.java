@@ -48,6 +48,8 @@ final class Operator {
     private final Statistics statistics;
     private ActiveFilter activeFilter = ActiveFilter.BUILT_IN;
     private long undo;
+    private long horizonPosition;
+    private long snapshotCount;
     private long directiveCount;
 
     Operator(SteppedShard shard, Statistics statistics) {
@@ -69,10 +71,28 @@ final class Operator {
             statistics.count("time points");
             return points.getLast();
         }
-        String name = "point" + points.size();
+        String name = "point" + ++snapshotCount;
         shard.call(ControlRequest.newBuilder().setCreateSnapshot(name));
         points.add(new KnownPoint(Point.newBuilder().setSnapshot(name).build(), shard.getPosition()));
         return points.getLast();
+    }
+
+    /** Expires the history before the time {@code point}, and forgets what no undo can use any more. */
+    void expireHistory(KnownPoint point) {
+        shard.expireHistory(point.point().getTimeMs());
+        try (ShardView view = shard.openView()) {
+            statistics.add("expired verbs", view.getHorizonPosition() - horizonPosition);
+            horizonPosition = view.getHorizonPosition();
+            points.removeIf(known -> known.position() < horizonPosition
+                    || (known.point().hasTimeMs() && known.point().getTimeMs() < view.getHorizonMs()));
+        }
+        int repairCount = committedRepairs.size();
+        committedRepairs.removeIf(repair -> spansByUndo.get(repair.undo()).start() < horizonPosition);
+        statistics.add("expired undos", repairCount - committedRepairs.size());
+    }
+
+    long getHorizonPosition() {
+        return horizonPosition;
     }
 
     void activateFilter(Filter filter) {

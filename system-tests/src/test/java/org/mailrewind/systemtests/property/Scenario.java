@@ -23,6 +23,7 @@ import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.ShardView;
 import org.mailrewind.systemtests.property.MailboxActions.Email;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
 import org.mailrewind.systemtests.reference.Contents;
@@ -45,6 +46,7 @@ final class Scenario {
 
     private int remainingInterferenceCount;
 
+    private boolean expiresHistory;
     private int earlierLevelUndoCount;
 
     private Scenario(SteppedShard shard, Choices choices, Set<Rule> disabledRules, Statistics statistics) {
@@ -55,7 +57,10 @@ final class Scenario {
         operator = new Operator(shard, statistics);
     }
 
-    /** @param disabledRules the rules that the model leaves out */
+    /**
+     * @param seed if negative, history also expires between the undos
+     * @param disabledRules the rules that the model leaves out
+     */
     static void run(long seed, Path directory, Set<Rule> disabledRules, Statistics statistics) throws IOException {
         Choices choices = new Choices(seed);
         int maxInlineChangeCount = choices.pickOne(List.of(0, 2, 256, 256));
@@ -63,6 +68,7 @@ final class Scenario {
         FeatureLevel level = choices.withPercent(30) ? FeatureLevel.RELEASE_0_1 : pickUpgradedLevel(choices);
         try (SteppedShard shard = new SteppedShard(directory, options, level)) {
             Scenario scenario = new Scenario(shard, choices, disabledRules, statistics);
+            scenario.expiresHistory = seed < 0;
             try {
                 scenario.runHistories();
             } catch (AssertionError | RuntimeException e) {
@@ -84,6 +90,9 @@ final class Scenario {
             if (choices.withPercent(repairs.isEmpty() ? 15 : 70)) {
                 finishUpgrade();
             }
+            if (expiresHistory) {
+                expireHistory();
+            }
             runUndo();
         }
         runTraffic(7);
@@ -92,6 +101,25 @@ final class Scenario {
         forEachUser(this::checkHistory);
         checkDeliveriesOnly();
         statistics.add("histories", HISTORY_COUNT);
+    }
+
+    private void expireHistory() {
+        List<KnownPoint> timePoints = operator.points.stream()
+                .filter(known -> known.point().hasTimeMs())
+                .toList();
+        if (!timePoints.isEmpty() && choices.withPercent(70)) {
+            operator.expireHistory(choices.withPercent(70) ? timePoints.getLast() : choices.pickOne(timePoints));
+            try (ShardView view = shard.openView()) {
+                List<RandomUser> reclaimed = users.stream()
+                        .filter(user -> view.findMailbox(user.mailbox.id) == null)
+                        .toList();
+                reclaimed.forEach(user -> HISTORY_KEEPS_ORDER.check(
+                        user.mailbox.model.isDeleted(),
+                        () -> user.mailbox.address + " has expired without a deletion"));
+                users.removeAll(reclaimed);
+            }
+            runTraffic(4);
+        }
     }
 
     private static FeatureLevel pickUpgradedLevel(Choices choices) {
@@ -291,6 +319,7 @@ final class Scenario {
             request.setPage(response.getNextPage());
         } while (!request.getPage().isEmpty());
         List<String> expected = user.mailbox.model.getHistory().stream()
+                .filter(entry -> entry.position() > operator.getHorizonPosition())
                 .map(entry -> entry.position() + entry.verb().getName())
                 .toList();
         HISTORY_KEEPS_ORDER.checkEqual(actual, expected, "the history");

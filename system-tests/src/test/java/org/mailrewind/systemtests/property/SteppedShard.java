@@ -31,12 +31,17 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.ShardHost;
 import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.proto.AdvanceHorizon;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 
 /**
@@ -50,6 +55,7 @@ final class SteppedShard implements AutoCloseable {
     /** It only ends a test that has already failed. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    private static final long RETENTION_WINDOW_MS = Duration.ofDays(7).toMillis();
     private static final Duration IDLE_DELAY = Duration.ofMillis(1);
 
     private final Thread testThread = Thread.currentThread();
@@ -193,6 +199,35 @@ final class SteppedShard implements AutoCloseable {
         host.startMaintenance();
         while (host.isMaintenanceRunning()) {
             LockSupport.parkNanos(IDLE_DELAY.toNanos());
+        }
+    }
+
+    /** Advances the horizon towards {@code horizonMs}, as far as the undos allow, and reclaims what precedes it. */
+    void expireHistory(long horizonMs) {
+        applyCommand(Command.newBuilder()
+                .setAdvanceHorizon(AdvanceHorizon.newBuilder()
+                        .setElapsedMs(RETENTION_WINDOW_MS)
+                        .setWindowMs(timeMs.get() - horizonMs)));
+        RetentionSweep sweep = new RetentionSweep(RETENTION_WINDOW_MS);
+        while (!sweep.isDone()) {
+            try (ShardView view = openView()) {
+                applyCommand(Command.newBuilder()
+                        .setReclaim(Reclaim.newBuilder()
+                                .setWindowMs(RETENTION_WINDOW_MS)
+                                .addAllCandidates(sweep.findCandidates(view))));
+            }
+        }
+    }
+
+    private void applyCommand(Command.Builder command) {
+        Entry entry = Entry.newBuilder()
+                .setFeatureLevel(featureLevel.getNumber())
+                .setTimeMs(timeMs.get())
+                .addCommands(command)
+                .build();
+        if (((List<?>) group.propose(entry.toByteString(), null).join()).getFirst()
+                instanceof RuntimeException failure) {
+            throw failure;
         }
     }
 

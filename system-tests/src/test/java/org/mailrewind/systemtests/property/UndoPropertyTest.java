@@ -21,6 +21,7 @@ import org.mailrewind.systemtests.reference.Rule;
  */
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
+    private static final int EXPIRY_SEED_COUNT = 20;
     private static final int DEFAULT_HISTORY_COUNT = 10_000;
 
     /**
@@ -79,6 +80,17 @@ final class UndoPropertyTest {
                             "moved, folder-deleted",
                             "restored, delete-overridden");
         }
+    }
+
+    /** The model still replays the whole history. */
+    @Test
+    void storeMatchesModelWhileHistoryExpires(@TempDir Path directory) {
+        Statistics statistics = new Statistics();
+        ScenarioRunner.runSeeds(-EXPIRY_SEED_COUNT, EXPIRY_SEED_COUNT, directory, Set.of(), statistics)
+                .forEach((seed, failure) -> {
+                    throw new AssertionError("Repeat with -Doracle.seed=" + seed + " -Doracle.histories=1", failure);
+                });
+        assertThat(statistics.getCounts()).containsKeys("expired verbs", "expired undos");
     }
 
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
