@@ -68,7 +68,7 @@
               <goal>test-jar</goal>
             </goals>
             <configuration>
-              <includes>**/EmbeddedShard.class,**/EmbeddedShard$*.class</includes>
+              <includes>**/CappedHeap.class,**/EmbeddedShard.class,**/EmbeddedShard$*.class</includes>
             </configuration>
           </execution>
         </executions>
