@@ -84,7 +84,7 @@ public record Address(String value) implements Comparable<Address> {
 
     /** Returns text that is equal for all spellings of this address. */
     public String getComparisonKey() {
-        return value.substring(0, value.indexOf('@') + 1) + DomainNames.toAscii(getDomain());
+        return value.substring(0, value.indexOf('@') + 1).replace('ς', 'σ') + DomainNames.toAscii(getDomain());
     }
 
     @Override
