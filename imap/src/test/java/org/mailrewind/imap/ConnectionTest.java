@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.codec.digest.Md5Crypt;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,29 @@ class ConnectionTest {
         }
         assertThat(PasswordHashes.verifyPassword(TestServer.PASSWORD, SERVER.readPasswordHash(address)))
                 .isTrue();
+    }
+
+    @Test
+    void passwordIsVerifiedAndRehashedAsBytes() throws Exception {
+        byte[] password = "Grüße".getBytes(ISO_8859_1);
+        SERVER.setPasswordHash(address, Md5Crypt.md5Crypt(password));
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        while (!SERVER.readPasswordHash(address).startsWith("{ARGON2ID}")) {
+            assertThat(deadlineNanos - System.nanoTime()).isPositive();
+            assertThat(authenticateInLatin1("Grüße")).startsWith("t OK");
+            Thread.sleep(100);
+        }
+
+        assertThat(authenticateInLatin1("Grüße")).startsWith("t OK");
+        assertThat(authenticateInLatin1("Größe")).startsWith("t NO [AUTHENTICATIONFAILED]");
+    }
+
+    private String authenticateInLatin1(String password) throws IOException {
+        byte[] response = ("\0" + address + "\0" + password).getBytes(ISO_8859_1);
+        try (TestClient client = SERVER.connect()) {
+            return client.exchange("AUTHENTICATE PLAIN " + Base64.getEncoder().encodeToString(response))
+                    .getLast();
+        }
     }
 
     @Test

@@ -111,7 +111,7 @@ final class GuessThrottle {
 
     /** Returns the cluster-wide name of each bucket that a failure has charged. A known client has none. */
     Map<Bucket, String> nameClusterBuckets(
-            Attempter attempter, List<Bucket> chargedBuckets, String password, String passwordDigest) {
+            Attempter attempter, List<Bucket> chargedBuckets, byte[] password, String passwordDigest) {
         Map<Bucket, String> names = new HashMap<>();
         if (!isKnown(attempter)) {
             for (Bucket bucket : chargedBuckets) {

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -110,7 +111,11 @@ public final class LoginVerifier implements AutoCloseable {
     public CompletableFuture<Result> verifyLogin(
             String login, String password, @Nullable String storedHash, InetAddress clientAddress) {
         return verifyLogin(
-                login, password, storedHash, clientAddress, (_, _) -> CompletableFuture.completedFuture(Duration.ZERO));
+                login,
+                password.getBytes(UTF_8),
+                storedHash,
+                clientAddress,
+                (_, _) -> CompletableFuture.completedFuture(Duration.ZERO));
     }
 
     /**
@@ -121,12 +126,12 @@ public final class LoginVerifier implements AutoCloseable {
      */
     public CompletableFuture<Result> verifyLogin(
             String login,
-            String password,
+            byte[] password,
             @Nullable String storedHash,
             InetAddress clientAddress,
             ClusterBuckets cluster) {
         Attempter attempter = new Attempter(IpNetwork.ofClient(clientAddress), login);
-        CompletableFuture<Result> result = password.length() > MAX_PASSWORD_CHARS
+        CompletableFuture<Result> result = new String(password, UTF_8).length() > MAX_PASSWORD_CHARS
                 ? CompletableFuture.completedFuture(Result.REJECTED)
                 : scheduleAttempt(attempter, password, storedHash, cluster);
         return result.thenApply(outcome -> {
@@ -144,7 +149,7 @@ public final class LoginVerifier implements AutoCloseable {
      * Passes a strong hash of the verified {@code password} to {@code consumer}, on a hashing thread. It does nothing while
      * logins wait for those threads, or another such hash is being computed.
      */
-    public void rehashIfIdle(String password, Consumer<String> consumer) {
+    public void rehashIfIdle(byte[] password, Consumer<String> consumer) {
         if (executor.getQueue().isEmpty() && isRehashing.compareAndSet(false, true)) {
             executor.execute(new HashTask(Integer.MAX_VALUE, () -> {
                 try {
@@ -159,7 +164,7 @@ public final class LoginVerifier implements AutoCloseable {
     }
 
     /** Checks on a hashing thread whether {@code hash} is of the already verified {@code password}. It is not throttled. */
-    public CompletableFuture<Boolean> verifyRehash(String password, String hash) {
+    public CompletableFuture<Boolean> verifyRehash(byte[] password, String hash) {
         return results.get(computeCacheKey(hash, password), (_, _) -> submitHash(new AtomicInteger(), password, hash));
     }
 
@@ -170,7 +175,7 @@ public final class LoginVerifier implements AutoCloseable {
 
     /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
     private CompletableFuture<Result> scheduleAttempt(
-            Attempter attempter, String password, @Nullable String storedHash, ClusterBuckets cluster) {
+            Attempter attempter, byte[] password, @Nullable String storedHash, ClusterBuckets cluster) {
         String passwordDigest = computeCacheKey("password", password);
         long delayNanos;
         List<Bucket> chargedBuckets;
@@ -227,7 +232,7 @@ public final class LoginVerifier implements AutoCloseable {
     }
 
     private synchronized Map<Bucket, String> nameClusterBuckets(
-            Attempter attempter, List<Bucket> chargedBuckets, String password, String passwordDigest) {
+            Attempter attempter, List<Bucket> chargedBuckets, byte[] password, String passwordDigest) {
         return throttle.nameClusterBuckets(attempter, chargedBuckets, password, passwordDigest);
     }
 
@@ -245,11 +250,12 @@ public final class LoginVerifier implements AutoCloseable {
         throttle.adoptRefillTime(bucket, refillTime);
     }
 
-    private String computeCacheKey(String scope, String password) {
-        return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey).hmacHex((scope + "\0" + password).getBytes(UTF_8));
+    private String computeCacheKey(String scope, byte[] password) {
+        return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey)
+                .hmacHex(scope + "\0" + HexFormat.of().formatHex(password));
     }
 
-    private CompletableFuture<Boolean> submitHash(AtomicInteger penalty, String password, String hash) {
+    private CompletableFuture<Boolean> submitHash(AtomicInteger penalty, byte[] password, String hash) {
         int priority = penalty.getAndIncrement();
         return CompletableFuture.supplyAsync(
                 () -> {

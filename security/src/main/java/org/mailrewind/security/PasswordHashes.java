@@ -138,7 +138,11 @@ public final class PasswordHashes {
 
     /** Returns an ARGON2ID hash of {@code password} with a random salt. */
     public static String hashPassword(String password) {
-        return "{ARGON2ID}" + hashBytes(password.getBytes(UTF_8));
+        return hashPassword(password.getBytes(UTF_8));
+    }
+
+    static String hashPassword(byte[] password) {
+        return "{ARGON2ID}" + hashBytes(password);
     }
 
     private static String hashBytes(byte[] secret) {
@@ -220,7 +224,12 @@ public final class PasswordHashes {
 
     /** Compares in constant time. Throws {@link IllegalArgumentException} if {@code storedHash} is unsupported. */
     public static boolean verifyPassword(String password, String storedHash) {
-        return parseHash(storedHash).test(password.getBytes(UTF_8));
+        return verifyPassword(password.getBytes(UTF_8), storedHash);
+    }
+
+    static boolean verifyPassword(byte[] password, String storedHash) {
+        // Crypt.crypt overwrites its argument with zeros.
+        return parseHash(storedHash).test(password.clone());
     }
 
     private static Predicate<byte[]> parseHash(String text) {

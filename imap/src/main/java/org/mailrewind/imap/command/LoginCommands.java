@@ -1,5 +1,6 @@
 package org.mailrewind.imap.command;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
@@ -29,7 +30,7 @@ final class LoginCommands {
         reader.expect(' ');
         String login = reader.readString();
         reader.expect(' ');
-        String password = reader.readString();
+        byte[] password = reader.readStringBytes();
         return session -> {
             checkPrivacy(session);
             return logIn(session, login, password);
@@ -58,17 +59,20 @@ final class LoginCommands {
     private static String authenticatePlain(Session session, String base64) {
         String[] fields;
         try {
-            fields = new String(Base64.getDecoder().decode(base64), UTF_8).split("\0", -1);
+            // ISO-8859-1 keeps the password's bytes, which an imported hash can have in any encoding.
+            fields = new String(Base64.getDecoder().decode(base64), ISO_8859_1).split("\0", -1);
         } catch (IllegalArgumentException e) {
             throw ImapException.bad("Authentication cancelled, or the response is not base64");
         }
         if (fields.length != 3) {
             throw createLoginFailure();
         }
-        if (!fields[0].isEmpty() && !fields[0].equalsIgnoreCase(fields[1])) {
+        String authorizationId = new String(fields[0].getBytes(ISO_8859_1), UTF_8);
+        String login = new String(fields[1].getBytes(ISO_8859_1), UTF_8);
+        if (!authorizationId.isEmpty() && !authorizationId.equalsIgnoreCase(login)) {
             throw ImapException.no("[AUTHORIZATIONFAILED] A login cannot act as another");
         }
-        return logIn(session, fields[1], fields[2]);
+        return logIn(session, login, fields[2].getBytes(ISO_8859_1));
     }
 
     private static void checkPrivacy(Session session) {
@@ -77,7 +81,7 @@ final class LoginCommands {
         }
     }
 
-    private static String logIn(Session session, String login, String password) {
+    private static String logIn(Session session, String login, byte[] password) {
         Address address;
         try {
             address = new Address(login);

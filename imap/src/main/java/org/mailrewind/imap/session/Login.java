@@ -83,7 +83,7 @@ public final class Login {
     }
 
     /** Replaces a weak hash in the background. If that does not happen, a later login tries again. */
-    public void upgradeWeakHash(LoginVerifier verifier, String verifiedPassword) {
+    public void upgradeWeakHash(LoginVerifier verifier, byte[] verifiedPassword) {
         if (!PasswordHashes.isWeak(passwordHash)) {
             return;
         }

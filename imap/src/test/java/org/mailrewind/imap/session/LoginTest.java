@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,7 +52,7 @@ class LoginTest {
                         MailboxResponse.newBuilder().setAccount(account).build()),
                 new Address(account.getAddress()));
         try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
-            weakLogin.upgradeWeakHash(verifier, "secret");
+            weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
             account.setPasswordHash(PasswordHashes.hashPassword(newPassword)).setLoginEpoch(shardEpoch);
 
             if (isRehash) {
@@ -71,7 +72,7 @@ class LoginTest {
                         MailboxResponse.newBuilder().setAccount(account).build()),
                 new Address(account.getAddress()));
         try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
-            weakLogin.upgradeWeakHash(verifier, "secret");
+            weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
             account.setPasswordHash(PasswordHashes.wrapIfWeak(account.getPasswordHash()))
                     .setLoginEpoch(1);
 
