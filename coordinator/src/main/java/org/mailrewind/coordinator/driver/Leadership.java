@@ -123,7 +123,7 @@ final class Leadership {
 
     CompletableFuture<CoordinatorResponse> logCommand(Command.Builder command) {
         command.setClockSkewMs(monitor.getClockSkewMs())
-                .setRecoveryEpoch(RaftGroup.getRecoveryEpoch(group.getTerm()))
+                .setRecoveryEpoch(States.chooseRecoveryEpoch(environment.state().get(), group.getTerm()))
                 .getOriginBuilder()
                 .setTimeMs(environment.scheduler().getTimeMs());
         Command built = command.build();

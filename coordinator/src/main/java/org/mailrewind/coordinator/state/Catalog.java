@@ -10,6 +10,7 @@ import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 /** Changes the filters, snapshots and operations. Each is recorded first, and completed when every shard has it. */
 final class Catalog {
@@ -157,10 +158,9 @@ final class Catalog {
 
     /** Skips the numbers that commands lost in a forced recovery may have given to shards, once per recovery. */
     void skipLostNumbers(long recoveryEpoch) {
-        long previousCount = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
-                ? States.getRecoveryEpoch(state)
-                : state.getRecoveryEpoch();
-        long recoveryCount = recoveryEpoch - previousCount;
+        long recoveryCount = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+                ? Epochs.countRecoveries(recoveryEpoch << Integer.SIZE) - States.getRecoveryEpoch(state)
+                : recoveryEpoch - state.getRecoveryEpoch();
         if (recoveryCount <= 0) {
             return;
         }

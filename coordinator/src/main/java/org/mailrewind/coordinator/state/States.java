@@ -14,6 +14,7 @@ import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.fence.Epochs;
 
 /** Look-ups in a {@link CoordinatorState}. */
@@ -94,6 +95,15 @@ public final class States {
         return hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
                 ? Epochs.countRecoveries(state.getRecoveryEpoch() << Integer.SIZE)
                 : 0;
+    }
+
+    /**
+     * Returns the {@code recovery_epoch} for a command of {@code term}. Once a leader of release 0.2.0 has stored a whole
+     * epoch, only a later whole epoch exceeds it below feature level 3.
+     */
+    public static long chooseRecoveryEpoch(CoordinatorStateOrBuilder state, long term) {
+        long recoveryCount = RaftGroup.getRecoveryEpoch(term);
+        return state.getRecoveryEpoch() > recoveryCount ? Epochs.getEpoch(term) : recoveryCount;
     }
 
     static long getLastOperationId(CoordinatorStateOrBuilder state) {

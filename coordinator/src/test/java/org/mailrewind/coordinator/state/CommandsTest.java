@@ -54,6 +54,7 @@ import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.model.proto.RepairKind;
+import org.mailrewind.raft.fence.Epochs;
 
 class CommandsTest {
     private static final Point START = Point.newBuilder().setTimeMs(1_000).build();
@@ -891,6 +892,24 @@ class CommandsTest {
         CoordinatorState.Builder recovered = state.toBuilder().setRecoveryEpoch((1 << 16) + 7);
         new Catalog(recovered, Origin.getDefaultInstance(), 0).skipLostNumbers(2);
         assertThat(recovered.getNumberFloor()).isEqualTo(10_000);
+    }
+
+    @Test
+    void secondRecoveryDuringAnUpgradeSkipsNumbersOnce() {
+        long firstTerm = Epochs.createFirstTerm(1);
+        long secondTerm = Epochs.createFirstTerm(firstTerm);
+        CoordinatorState.Builder recovered = CoordinatorState.newBuilder().setRecoveryEpoch(Epochs.getEpoch(firstTerm));
+        Catalog catalog = new Catalog(recovered, Origin.getDefaultInstance(), 0);
+
+        catalog.skipLostNumbers(States.chooseRecoveryEpoch(recovered, secondTerm));
+        long numberFloor = recovered.getNumberFloor();
+        assertThat(numberFloor).isGreaterThanOrEqualTo(10_000);
+
+        bootstrapCluster();
+        recovered.setTopology(state.getTopology());
+        catalog.skipLostNumbers(States.chooseRecoveryEpoch(recovered, secondTerm));
+        catalog.skipLostNumbers(States.chooseRecoveryEpoch(recovered, Epochs.createFirstTerm(secondTerm)));
+        assertThat(recovered.getNumberFloor()).isEqualTo(numberFloor + 10_000);
     }
 
     private static UndoDirective.Builder createLostCommit(long undo) {
