@@ -282,6 +282,7 @@ final class GapService {
         return Gap.newBuilder()
                 .setTerm(gap.term())
                 .setLastTimeMs(gap.lastTimeMs())
+                .setStartPosition(gap.startPosition())
                 .build();
     }
 

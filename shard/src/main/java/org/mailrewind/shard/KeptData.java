@@ -1,17 +1,24 @@
 package org.mailrewind.shard;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.kv.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,41 +68,87 @@ record KeptData(Path shardsDirectory) {
     /** The histories part at the first gap that only one of them has. */
     private static long findSharedPosition(ShardReader state, LeaderHistory leader) {
         List<Gap> ownGaps = listGaps(state);
-        OptionalLong lastSharedMs = Stream.concat(ownGaps.stream(), leader.gaps().stream())
+        List<Gap> unsharedGaps = Stream.concat(ownGaps.stream(), leader.gaps().stream())
                 .filter(gap -> !ownGaps.contains(gap) || !leader.gaps().contains(gap))
-                .mapToLong(Gap::getLastTimeMs)
-                .min();
-        if (leader.isMove() && state.getTimeMs() <= lastSharedMs.orElse(Long.MAX_VALUE)) {
-            return state.getPosition();
+                .toList();
+        OptionalLong lastSharedMs =
+                unsharedGaps.stream().mapToLong(Gap::getLastTimeMs).min();
+        long maxPosition =
+                unsharedGaps.stream().mapToLong(Gap::getStartPosition).reduce(state.getPosition(), Math::min);
+        if (leader.isMove()
+                && state.getTimeMs() <= lastSharedMs.orElse(Long.MAX_VALUE)
+                && maxPosition == state.getPosition()) {
+            return maxPosition;
         }
-        long sharedMs = lastSharedMs.orElse(0) - UNCOMMITTED_PERIOD.toMillis();
-        return leader.gaps().isEmpty() || sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
+        long position = leader.gaps().isEmpty() ? 0 : findCommittedPosition(state, lastSharedMs.orElse(0));
+        // After a time correction in this history alone, its later verbs have times before lastSharedMs.
+        return position <= maxPosition
+                ? position
+                : Math.min(maxPosition, findCommittedPosition(state, state.findTimeAfter(maxPosition)));
+    }
+
+    private static long findCommittedPosition(ShardReader state, long lastSharedMs) {
+        long sharedMs = lastSharedMs - UNCOMMITTED_PERIOD.toMillis();
+        return sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
     }
 
     /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */
     Path keepDamagedFiles(int shard, Path source, long timeMs) throws IOException {
-        Path directory = getRoot().resolve(ShardReplica.getGroupId(shard) + "-damaged-" + timeMs);
-        linkFiles(shard, source, directory);
-        return directory.resolve("lost-emails.txt");
+        return linkFiles(shard, source, "-damaged-", timeMs).resolve("lost-emails.txt");
     }
 
     /** Links the files of a database that does not open. */
     void keepUnopenedFiles(int shard, Path source, long timeMs) throws IOException {
-        linkFiles(shard, source, getRoot().resolve(ShardReplica.getGroupId(shard) + "-unopened-" + timeMs));
+        linkFiles(shard, source, "-unopened-", timeMs);
     }
 
-    private static void linkFiles(int shard, Path source, Path directory) throws IOException {
-        DurableFiles.createDirectories(directory);
-        try (Stream<Path> files = Files.list(source)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+    /** Returns the directory in which an earlier attempt has linked exactly the data files of {@code source}. */
+    private Optional<Path> findLinkedDirectory(Path source, String namePrefix) throws IOException {
+        Set<Object> fileKeys = readDataFileKeys(source);
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(getRoot(), namePrefix + "*")) {
+            for (Path directory : directories) {
+                if (Files.isDirectory(directory) && readDataFileKeys(directory).equals(fileKeys)) {
+                    return Optional.of(directory);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Set<Object> readDataFileKeys(Path directory) throws IOException {
+        Set<Object> fileKeys = new HashSet<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, Database::isDataFile)) {
+            for (Path file : files) {
                 try {
-                    Files.createLink(directory.resolve(file.getFileName()), file);
+                    fileKeys.add(Objects.requireNonNullElse(
+                            Files.readAttributes(file, BasicFileAttributes.class)
+                                    .fileKey(),
+                            file));
                 } catch (NoSuchFileException _) {
                     // A compaction has replaced it.
                 }
             }
         }
+        return fileKeys;
+    }
+
+    private Path linkFiles(int shard, Path source, String nameInfix, long timeMs) throws IOException {
+        String namePrefix = ShardReplica.getGroupId(shard) + nameInfix;
+        DurableFiles.createDirectories(getRoot());
+        Path directory =
+                findLinkedDirectory(source, namePrefix).orElse(getRoot().resolve(namePrefix + timeMs));
+        DurableFiles.createDirectories(directory);
+        try (Stream<Path> files = Files.list(source)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                try {
+                    Files.createLink(directory.resolve(file.getFileName()), file);
+                } catch (NoSuchFileException | FileAlreadyExistsException _) {
+                    // A compaction has replaced it, or an earlier attempt has linked it.
+                }
+            }
+        }
         DurableFiles.sync(directory);
         LOG.warn("Shard {} keeps its damaged files in {}", shard, directory);
+        return directory;
     }
 }

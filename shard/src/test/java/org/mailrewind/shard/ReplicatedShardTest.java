@@ -1,5 +1,7 @@
 package org.mailrewind.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +38,7 @@ import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.CreateMailboxes;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.ShardMap;
@@ -206,6 +209,33 @@ class ReplicatedShardTest {
             waitUntilServing(node);
         }
         assertThat(countMessages()).isEqualTo(3);
+    }
+
+    /** The checkpoint shares the emptied segment, so it does not open. */
+    @ParameterizedTest(name = "the database opens: {0}")
+    @ValueSource(booleans = {false, true})
+    void discardedReplicaTakesATruncatedBodyFromItsLog(boolean isDatabaseReadable) throws Exception {
+        level = FeatureLevel.RELEASE_0_2;
+        byte[] email = createLargeEmail();
+        deliverEmail(email);
+        Node node = nodes.getFirst();
+        waitUntilServing(node);
+        Path segment = node.directory().resolve(BODY_SEGMENT);
+        waitUntil(() -> segment.toFile().length() >= email.length);
+        getGroup(node, 0).writeCheckpoint().join();
+        node.host().stopReplica(0);
+        Files.write(segment, new byte[0]);
+        if (!isDatabaseReadable) {
+            Files.delete(segment.resolveSibling("CURRENT"));
+        }
+
+        node.host().keepUnsharedMail(0, List.of(Gap.newBuilder().setTerm(1).build()));
+
+        try (Stream<Path> files = Files.walk(node.directory().resolve("kept"))) {
+            assertThat(files.filter(file -> file.getParent().endsWith("cur")))
+                    .hasSize(2)
+                    .anySatisfy(file -> assertThat(file).hasBinaryContent(email));
+        }
     }
 
     @Test

@@ -8,8 +8,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +40,10 @@ import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.kv.WriteBuffer;
 
 class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     private static final int MAX_REQUEST_THREAD_COUNT = 32;
@@ -176,6 +182,39 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     private static FailureCode getFailureCode(CompletableFuture<?> response) {
         return response.handle((_, failure) -> Failures.classify(failure).getCode())
                 .join();
+    }
+
+    @Test
+    void databaseWithUnreadableCountersStaysOnDisk() throws IOException {
+        Random random = new Random(1);
+        byte[] value = new byte[1000];
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                WriteBuffer rows = database.openWriteBuffer()) {
+            // The key of the counters is in the first block, and the rows that opening the database reads are not.
+            for (byte index = 0; index < 100; index++) {
+                random.nextBytes(value);
+                rows.put(Family.META, index == 0 ? new byte[] {'C'} : new byte[] {'C', index}, value.clone());
+            }
+            rows.commit();
+        }
+        Path table = directory
+                .resolve("1")
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".sst"))[0]
+                .toPath();
+        Files.write(table, new byte[100], StandardOpenOption.WRITE);
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory)) {
+            assertThat(database.findOpenFailure()).isEmpty();
+        }
+
+        runWithReplica((replica, _) -> {
+            assertThat(stateMachine.findOpenFailure()).isPresent();
+            assertThat(replica.getDatabase().findUnopenedDirectory()).hasValue(directory.resolve("1"));
+        });
+
+        assertThat(table).exists();
     }
 
     private interface Scenario {

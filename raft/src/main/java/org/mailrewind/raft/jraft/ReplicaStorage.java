@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.raft.DiskFullException;
+import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
@@ -189,18 +189,21 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     }
 
     /** Brings the state to the end of the log, whose last entries can be acknowledged although no leader has said so. */
-    private void applyReadableEntries() {
+    private void applyReadableEntries() throws IOException {
         try {
             Path checkpoint = stageCheckpointIfNewer();
             if (checkpoint != null) {
                 installOrSalvageCheckpoint(checkpoint);
             } else if (stateMachine.getAppliedIndex() == 0) {
                 stateMachine.reset();
+            } else if (stateMachine.findOpenFailure().isPresent()) {
+                stateMachine.salvage(null, this::replayFromCheckpoint);
             }
             applyEntries(stateMachine, Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1);
-        } catch (DiskFullException e) {
-            throw e;
         } catch (IOException | RuntimeException e) {
+            if (ResourceErrors.isCausedByShortage(e)) {
+                throw e;
+            }
             LOG.error("The end of a discarded history is unreadable", e);
         }
     }
@@ -208,11 +211,12 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
     private void installOrSalvageCheckpoint(Path checkpoint) throws IOException {
         try {
             stateMachine.installCheckpoint(checkpoint);
-        } catch (DiskFullException e) {
-            throw e;
         } catch (IOException | RuntimeException e) {
+            if (ResourceErrors.isCausedByShortage(e)) {
+                throw e;
+            }
             LOG.error("Salvaging the checkpoint of a discarded history, which does not open", e);
-            stateMachine.salvage(checkpoint, _ -> {});
+            stateMachine.salvage(checkpoint, target -> applyEntries(target, 1));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.Epochs;
@@ -477,7 +478,8 @@ final class ReplicaSupervisor<A, R> {
             LOG.error("Failed to salvage the data of group {}", groupId, e);
             recordFailure(RecoveryAction.RESET_STATE, e);
             failureReason = "its damaged data cannot be salvaged: " + e.getMessage();
-            salvageFailed = true;
+            // After a shortage, the next forced recovery must not prefer a replica with fewer entries.
+            salvageFailed = !ResourceErrors.isCausedByShortage(e);
         }
     }
 

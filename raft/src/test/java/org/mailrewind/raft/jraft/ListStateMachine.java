@@ -34,6 +34,9 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     /** Simulates stored files that do not open, until the next {@link #reset}. */
     volatile Throwable openFailure;
 
+    volatile IOException installFailure;
+    volatile IOException salvageFailure;
+    volatile List<String> keptValues;
     volatile boolean hasKeptUnopenedFiles;
     volatile String[] salvagedFileNames;
     volatile boolean isPromotionAllowed = true;
@@ -98,6 +101,22 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     @Override
     public void installCheckpoint(Path directory) throws IOException {
+        throwIfPresent(installFailure);
+        readCheckpoint(directory);
+    }
+
+    private void throwIfPresent(IOException failure) throws IOException {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public void keepDiscardedState() {
+        keptValues = copyValues();
+    }
+
+    private void readCheckpoint(Path directory) throws IOException {
         values.clear();
         values.addAll(Files.readAllLines(directory.resolve("values")));
         appliedIndex = Long.parseLong(Files.readString(directory.resolve("index")));
@@ -136,9 +155,10 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     /** Drops the values that contain a zero byte. */
     @Override
     public void salvage(Path checkpoint, Replayer replayer) throws IOException {
+        throwIfPresent(salvageFailure);
         if (checkpoint != null) {
             salvagedFileNames = checkpoint.toFile().list();
-            installCheckpoint(checkpoint);
+            readCheckpoint(checkpoint);
         }
         values.removeIf(value -> value.contains("\0"));
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.jraft.RecoveryTest.damageFile;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.jraft.TestCluster.Node;
 import org.mailrewind.raft.proto.ProbeResponse;
 
@@ -191,6 +193,41 @@ class MultipleFaultTest {
         first.group.forceRecover().join();
 
         assertThat(first.state.salvagedFileNames).containsExactlyInAnyOrder("index", "values");
+    }
+
+    @Test
+    void survivorStillReportsItsEntriesAfterASalvageWithoutSpace() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        killWithDamagedCheckpoint(first);
+        cluster.nodes.forEach(Node::kill);
+        first.start();
+        waitForFailure(first, "the damaged data is kept");
+        first.state.salvageFailure = new IOException("No space left on device");
+
+        assertThatThrownBy(first.group.forceRecover()::join).hasCauseInstanceOf(RaftException.class);
+
+        assertThat(first.group.getStatus().lastLogIndex()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"the checkpoint does not open", "No space left on device"})
+    void discardedReplicaKeepsItsCheckpointAndLogOnceItHasSpace(String installMessage) throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        first.group.writeCheckpoint().join();
+        cluster.append("logged");
+        cluster.waitForValues("old", "logged");
+        first.raft.stopGroup(TestCluster.GROUP);
+        ListStateMachine state = new ListStateMachine();
+        state.installFailure = new IOException(installMessage);
+        state.salvageFailure = new IOException("No space left on device");
+
+        assertThatThrownBy(() -> first.raft.keepDiscardedState(TestCluster.GROUP, state))
+                .hasMessage("No space left on device");
+        state.installFailure = new IOException("the checkpoint does not open");
+        state.salvageFailure = null;
+        first.raft.keepDiscardedState(TestCluster.GROUP, state);
+
+        assertThat(state.keptValues).containsExactly("old", "logged");
     }
 
     @Test

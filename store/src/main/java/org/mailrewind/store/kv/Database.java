@@ -105,7 +105,8 @@ public final class Database implements AutoCloseable {
         return fileName.startsWith(ManifestFile.NAME_PREFIX);
     }
 
-    static boolean isDataFile(Path file) {
+    /** Returns whether {@code file} is a table, blob or segment file. */
+    public static boolean isDataFile(Path file) {
         String name = file.getFileName().toString();
         return name.endsWith(".sst") || name.endsWith(".blob") || BodySegmentFiles.isSegmentFile(file);
     }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.ResourceErrors;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -101,6 +102,10 @@ final class Salvage implements AutoCloseable {
             try {
                 fallbackLoader.loadRows(fallback);
             } catch (IOException | RuntimeException e) {
+                if (ResourceErrors.isCausedByShortage(e)) {
+                    throw new StorageException(
+                            StorageException.Kind.IO, "cannot rebuild the unreadable values: " + e.getMessage(), e);
+                }
                 LOG.error("The fallback for unreadable values is incomplete", e);
             }
         }

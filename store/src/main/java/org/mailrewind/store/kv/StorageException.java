@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.ResourceErrors;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -21,9 +22,6 @@ public final class StorageException extends RuntimeException {
             "Input/output error",
             "Structure needs cleaning",
             "Bad message");
-
-    /** ENOSPC and EDQUOT. */
-    private static final List<String> DISK_FULL_MESSAGES = List.of("No space left on device", "Disk quota exceeded");
 
     /** What failed. */
     public enum Kind {
@@ -71,7 +69,7 @@ public final class StorageException extends RuntimeException {
 
     /** Returns whether a write failed for lack of space, which leaves the stored data intact. */
     public boolean isDiskFull() {
-        return kind == Kind.IO && DISK_FULL_MESSAGES.stream().anyMatch(String.valueOf(getMessage())::contains);
+        return kind == Kind.IO && ResourceErrors.isDiskFull(this);
     }
 
     public Kind getKind() {

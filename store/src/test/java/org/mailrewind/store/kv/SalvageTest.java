@@ -1,6 +1,7 @@
 package org.mailrewind.store.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -195,6 +196,55 @@ class SalvageTest {
                 assertThat(snapshot.get(Family.BODIES, createBytes(2, 12))).isNull();
             }
             assertThat(Database.listDirectory(directory)).containsExactly(database.getFileDirectory());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"No space left on device", "Too many open files"})
+    void shortageInTheFallbackDropsNoValue(String message) throws IOException {
+        try (Database database = new Database(engine, directory)) {
+            putSegmentValues(database, 0);
+            Files.write(findFile(database.getFileDirectory(), ".segment"), new byte[0]);
+
+            assertThatThrownBy(() -> database.salvage(null, _ -> {
+                        throw new IOException(message);
+                    }))
+                    .hasMessageContaining(message);
+            database.salvage(null, fallback -> putSegmentValues(fallback, 0));
+
+            try (Snapshot snapshot = database.openSnapshot()) {
+                assertThat(snapshot.get(Family.BODIES, createBytes(0, 12))).isEqualTo(createBytes(0, 4000));
+            }
+        }
+    }
+
+    /** Storage format 1 has every large value in a blob file. Each round writes one file per family. */
+    @ParameterizedTest(name = "the blob file is missing: {0}")
+    @CsvSource({"true", "false"})
+    void rebuiltManifestLosesOnlyTheValueOfADamagedBlobFile(boolean isMissing) throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"))) {
+            for (int round = 1; round <= 3; round++) {
+                try (WriteBuffer buffer = database.openWriteBuffer()) {
+                    for (Family family : EnumSet.of(Family.BODIES, Family.ATTACHMENTS)) {
+                        buffer.put(family, createBytes(round, 12), Arrays.copyOf(createBytes(round, 100), 9000));
+                    }
+                    buffer.commit();
+                }
+                database.writeCheckpoint(directory.resolve("checkpoint-" + round));
+            }
+            Map<String, String> expectedRows = readRows(database);
+            database.clear();
+            Path checkpoint = directory.resolve("checkpoint-3");
+            Files.delete(findFile(checkpoint, ManifestFile.NAME_PREFIX));
+            Path blobFile = findFile(checkpoint, ".blob");
+            Files.delete(blobFile);
+            if (!isMissing) {
+                Files.createFile(blobFile);
+            }
+
+            database.salvage(checkpoint, _ -> {});
+
+            assertThat(readRows(database).entrySet()).hasSize(5).isSubsetOf(expectedRows.entrySet());
         }
     }
 

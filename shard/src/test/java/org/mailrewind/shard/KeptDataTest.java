@@ -1,0 +1,60 @@
+package org.mailrewind.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.Gap;
+import org.mailrewind.shard.machine.TestShardFiles;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.StorageEngine;
+
+class KeptDataTest {
+    @TempDir
+    private Path root;
+
+    @Test
+    void retryReusesItsDirectoryOnlyForTheSameFiles() throws IOException {
+        Path source = Files.createDirectory(root.resolve("source"));
+        Path table = Files.writeString(source.resolve("1.sst"), "first");
+        KeptData keptData = new KeptData(root);
+        for (long timeMs = 1; timeMs <= 3; timeMs++) {
+            keptData.keepDamagedFiles(0, source, timeMs);
+            keptData.keepUnopenedFiles(0, source, timeMs);
+        }
+        Files.delete(table);
+        Files.writeString(table, "other");
+        keptData.keepDamagedFiles(0, source, 4);
+
+        assertThat(root.resolve("kept").toFile().list())
+                .containsExactlyInAnyOrder("shard-0-damaged-1", "shard-0-unopened-1", "shard-0-damaged-4");
+    }
+
+    @ParameterizedTest(name = "the replica has moved: {0}")
+    @ValueSource(booleans = {false, true})
+    void mailAfterALostTimeCorrectionIsKept(boolean isMove) throws IOException {
+        long lastTimeMs = TestShardFiles.createCorrectedMailbox(root.resolve("shard-0"));
+        Gap gap = Gap.newBuilder()
+                .setTerm(1)
+                .setLastTimeMs(lastTimeMs)
+                .setStartPosition(2)
+                .build();
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, root.resolve("shard-0"));
+                ShardView view = new ShardView(database.openBulkSnapshot())) {
+            new KeptData(root).keepMail(0, view, new KeptData.LeaderHistory(false, List.of(gap), isMove), 0);
+        }
+
+        try (Stream<Path> files = Files.walk(root)) {
+            assertThat(files.filter(file -> file.getParent().endsWith("cur"))).hasSize(2);
+        }
+    }
+}
