@@ -3,12 +3,14 @@
 
 Trigger:  only storage3 of a 0.2.0 cluster is upgraded. It is killed and misses 5 emails. The other nodes lose their disks, and
           all three start on their installed releases. With --control, the emptied nodes start on this release.
+          frozen: storage3 is paused instead of killed, so its fence stays lifted.
 Expected: the shard waits for an original disk or a forced recovery (docs/replication.md, "The recovery fence").
 Got:      it serves without the 5 emails, and gives their UIDs and EMAILIDs to other emails.
 """
 
 import argparse
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -29,11 +31,19 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.wait_until_healthy()
         cluster.deliver_email(ADDRESS, "first")
         time.sleep(1)
-        cluster.kill_nodes(3)
+        if arguments.scenario == "frozen":
+            log_progress(f"storage{cluster.find_leader(0)} leads the shard")
+            cluster.signal_node(3, signal.SIGSTOP)
+            time.sleep(5)  # The leader closes its connection, in which storage3 would find the emails.
+        else:
+            cluster.kill_nodes(3)
         acknowledged = cluster.deliver_emails(ADDRESS, "before", 5)
         before = read_identifiers(cluster)
         cluster.kill_nodes(1, 2)
-        cluster.start_node(3)
+        if arguments.scenario == "frozen":
+            cluster.signal_node(3, signal.SIGCONT)
+        else:
+            cluster.start_node(3)
         for number in (1, 2):
             shutil.rmtree(cluster.get_data_directory(number))
             cluster.start_node(number, launcher=LAUNCHER if arguments.control else old_launcher)
@@ -49,4 +59,5 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22400)
+    run_main(run_scenario, __doc__, 22400,
+             lambda parser: parser.add_argument("--scenario", choices=("killed", "frozen"), default="killed"))

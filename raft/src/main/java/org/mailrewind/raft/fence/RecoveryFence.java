@@ -34,6 +34,9 @@ import org.mailrewind.rpc.NodeAddress;
  * forced recovery has abandoned do not return to service by restarting together. Its log floor omits the entries of
  * incomplete voters, which may be uncommitted and in no other log.
  *
+ * <p>If all other voters are unfenced, their logs hold every committed entry. The replica's own discarded entries are then
+ * no part of its floor, so it can vote although they were never committed.
+ *
  * @param reports the latest report of each peer, all made after this replica started
  * @param floors null until every other voter has reported
  * @param majoritySuffices whether an operator has declared that no disk was restored from a copy
@@ -98,6 +101,9 @@ public record RecoveryFence(
                 && listEmptiedQuorum(own).isEmpty();
         boolean isContinuitySufficient =
                 allReported ? continuous && !isProvenRestored(self, own) : continuesUnfencedMajority(own);
+        if (allReported && areOtherVotersUnfenced(voters, own)) {
+            return voterReports.map(ReplicaReport::lastEntry).reduce(committedEntry, LogPosition::max);
+        }
         if ((majoritySuffices && isInIntactMajority(own)) || isContinuitySufficient) {
             return voterReports
                     .filter(ReplicaReport::isIntact)
@@ -113,6 +119,12 @@ public record RecoveryFence(
                 .reduce(own.discardedEntry().max(committedEntry), LogPosition::max);
     }
 
+    private boolean areOtherVotersUnfenced(List<NodeAddress> voters, ReplicaReport own) {
+        List<NodeAddress> otherVoters = voters.stream().filter(voter -> !voter.equals(self)).toList();
+        return !otherVoters.isEmpty()
+                && filterByReport(otherVoters, own, ReplicaReport::isUnfencedAndIntact).equals(otherVoters);
+    }
+
     /** Returns whether this replica is continuous, and a majority together with one or more unfenced voters. */
     private boolean continuesUnfencedMajority(ReplicaReport own) {
         // After a resumption, the leader's report may show that this replica holds entries which the group has lost.
@@ -124,7 +136,7 @@ public record RecoveryFence(
             return false;
         }
         List<NodeAddress> voters = findNewestVoters(own);
-        int unfencedCount = filterByReport(voters, own, report -> report.unfenced() && report.isIntact())
+        int unfencedCount = filterByReport(voters, own, ReplicaReport::isUnfencedAndIntact)
                 .size();
         return unfencedCount > 0 && unfencedCount + (voters.contains(self) ? 1 : 0) > voters.size() / 2;
     }

@@ -14,7 +14,7 @@ import org.mailrewind.rpc.NodeAddress;
  * @param committedEntry a lower bound on the last command that it has applied, whether or not its log still holds that
  * @param startedEmpty whether it is {@code incomplete} and has no record of what it held before, also after a restore
  * @param hosts the nodes that may run a replica of the group, according to the placement that its node knows
- * @param unfenced whether its fence is lifted
+ * @param unfenced whether its fence is lifted, except during a joint change from or to a sole voter
  * @param storedIndexes for each replica, a committed index that it is known to have synced
  */
 public record ReplicaReport(
@@ -49,5 +49,15 @@ public record ReplicaReport(
     /** Returns whether the replica holds all that it has acknowledged, unless its disk was restored from a copy. */
     public boolean isIntact() {
         return !incomplete && lastEntry.index() > 0;
+    }
+
+    /** Returns whether the replica is known to hold every committed entry that it has acknowledged. */
+    boolean isUnfencedAndIntact() {
+        return unfenced && isIntact();
+    }
+
+    /** Returns whether {@code reporter} has forgotten nothing and is one of two voters, so that every quorum includes it. */
+    public boolean holdsAllCommittedEntries(NodeAddress reporter) {
+        return isUnfencedAndIntact() && voters.size() == 2 && voters.contains(reporter);
     }
 }

@@ -249,6 +249,8 @@ final class Elector {
         if (membership.listAllVoters().equals(List.of(context.address()))) {
             hosts.addAll(membership.learners());
         }
+        // A sole voter can commit entries of which this replica has not heard.
+        boolean mayHaveSoleVoter = membership.isJoint() && Math.min(membership.voters().size(), membership.oldVoters().size()) == 1;
         return new ReplicaReport(
                 term.getAsLong(),
                 lastEntry,
@@ -258,7 +260,7 @@ final class Elector {
                 storage.committedEntry(),
                 storage.startedEmpty(),
                 List.copyOf(hosts),
-                fence.lifted(),
+                fence.lifted() && !mayHaveSoleVoter,
                 StoredIndexes.parseIndexes(storage.storedIndexes()));
     }
 
@@ -386,6 +388,7 @@ final class Elector {
                 .setSender(context.address().toString())
                 .setLastLogTerm(lastEntry.term())
                 .setLastLogIndex(lastEntry.index())
+                .setHoldsAllCommittedEntries(createOwnReport().holdsAllCommittedEntries(context.address()))
                 .build();
         long sendNanos = System.nanoTime();
         context.client()
@@ -409,19 +412,9 @@ final class Elector {
             forgetLeader();
         }
         grantTicks.remove(peer);
-        if (response != null && response.getRunning() && admitResponse(peer, response)) {
+        if (response != null && (response.getRunning() || response.getAwaitsProof()) && admitResponse(peer, response)) {
             highestTerm = Math.max(highestTerm, response.getTerm());
-            ReplicaReport report = new ReplicaReport(
-                    response.getTerm(),
-                    new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
-                    response.getVotersList().stream().map(NodeAddress::parse).toList(),
-                    response.getIncomplete(),
-                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
-                    new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
-                    hasStartedEmpty(response),
-                    response.getHostsList().stream().map(NodeAddress::parse).toList(),
-                    response.getUnfenced(),
-                    StoredIndexes.parseIndexes(response.getStoredIndexes()));
+            ReplicaReport report = parseReport(response);
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
@@ -434,6 +427,20 @@ final class Elector {
             }
         }
         campaignIfSupported();
+    }
+
+    static ReplicaReport parseReport(ProbeResponse response) {
+            return new ReplicaReport(
+                    response.getTerm(),
+                    new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
+                    response.getVotersList().stream().map(NodeAddress::parse).toList(),
+                    response.getIncomplete(),
+                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
+                    new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
+                    hasStartedEmpty(response),
+                    response.getHostsList().stream().map(NodeAddress::parse).toList(),
+                    response.getUnfenced(),
+                    StoredIndexes.parseIndexes(response.getStoredIndexes()));
     }
 
     /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */

@@ -237,7 +237,7 @@ final class InboundMessages {
             } else if (replica == null) {
                 Optional.ofNullable(replicas.get(group.getId()))
                         .ifPresent(supervisor ->
-                                supervisor.onPeerContact(leader, new LogPosition(group.getTerm(), Long.MAX_VALUE)));
+                                supervisor.onPeerContact(leader, new LogPosition(group.getTerm(), Long.MAX_VALUE), false));
             }
             response.addGroups(answer);
         }
@@ -259,9 +259,11 @@ final class InboundMessages {
         if (supervisor != null) {
             supervisor.onPeerContact(
                     NodeAddress.parse(request.getSender()),
-                    new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+                    new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()), request.getHoldsAllCommittedEntries());
         }
-        return CompletableFuture.completedFuture(answerProbe(findRunning(request.getGroupId()), request));
+        Incarnation<?, ?> replica = findRunning(request.getGroupId());
+        return CompletableFuture.completedFuture(
+                supervisor != null && replica == null ? supervisor.createOutOfServiceResponse() : answerProbe(replica, request));
     }
 
     private static ProbeResponse answerProbe(@Nullable Incarnation<?, ?> replica, ProbeRequest request) {

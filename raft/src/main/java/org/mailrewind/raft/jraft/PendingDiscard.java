@@ -1,5 +1,8 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.proto.ProbeResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,7 +11,8 @@ import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
- * A repair that destroys data, and therefore waits until a voter has proven an intact copy that is at least as current.
+ * A repair that destroys data, and therefore waits until a voter has proven an intact copy that is at least as current,
+ * or that holds all committed entries.
  *
  * <p>The proof answers a request sent after this replica left service, and only a replica in service gives one. So two
  * damaged replicas cannot each discard their data on the strength of the other's.
@@ -19,11 +23,13 @@ final class PendingDiscard {
 
     private final LogPosition requiredEntry;
     private final LogPosition salvageableEntry;
+    private final ProbeResponse report;
     private final DiskOperation discard;
     private final AtomicBoolean requestInFlight = new AtomicBoolean();
     private volatile boolean proven;
 
-    PendingDiscard(LogPosition requiredEntry, LogPosition salvageableEntry, DiskOperation discard) {
+    PendingDiscard(LogPosition requiredEntry, LogPosition salvageableEntry, ProbeResponse report, DiskOperation discard) {
+        this.report = report;
         this.salvageableEntry = salvageableEntry;
         this.requiredEntry = requiredEntry;
         this.discard = discard;
@@ -32,6 +38,11 @@ final class PendingDiscard {
     /** Returns the last entry that a forced recovery could use. */
     LogPosition getSalvageableEntry() {
         return salvageableEntry;
+    }
+
+    /** Returns what the replica tells its peers' fences meanwhile. */
+    ProbeResponse getReport() {
+        return report;
     }
 
     boolean isProven() {
@@ -43,8 +54,8 @@ final class PendingDiscard {
     }
 
     /** Asks {@code peer} for the proof, if its log, which ends at or before {@code peerEntry}, may suffice. */
-    void requestProof(NodeContext context, String groupId, NodeAddress peer, LogPosition peerEntry) {
-        if (proven || !peerEntry.isAtLeast(requiredEntry) || !requestInFlight.compareAndSet(false, true)) {
+    void requestProof(NodeContext context, String groupId, NodeAddress peer, LogPosition peerEntry, boolean holdsAllCommittedEntries) {
+        if (proven || !isSufficientLog(peerEntry, holdsAllCommittedEntries) || !requestInFlight.compareAndSet(false, true)) {
             return;
         }
         ProbeRequest request = ProbeRequest.newBuilder()
@@ -55,15 +66,27 @@ final class PendingDiscard {
         context.client()
                 .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
                 .whenComplete((response, _) -> {
-                    // A learner cannot become the leader that would send its copy.
-                    if (response != null
-                            && response.getVotersList().contains(peer.toString())
-                            && new LogPosition(response.getLastLogTerm(), response.getLastLogIndex())
-                                    .isAtLeast(requiredEntry)) {
+if (response != null && isProof(context, peer, response)) {
                         proven = true;
                     }
                     requestInFlight.set(false);
                 });
+    }
+
+    private boolean isProof(NodeContext context, NodeAddress peer, ProbeResponse response) {
+        ReplicaReport peerReport = Elector.parseReport(response);
+        boolean isSameInstallation = response.getInstallationId().equals(context.getInstallationId());
+        // A learner cannot become the leader that would send its copy.
+        return peerReport.voters().contains(peer)
+                && isSufficientLog(peerReport.lastEntry(), isSameInstallation && peerReport.holdsAllCommittedEntries(peer));
+    }
+
+    private boolean isSufficientLog(LogPosition peerEntry, boolean holdsAllCommittedEntries) {
+        return peerEntry.isAtLeast(requiredEntry)
+                || (holdsAllCommittedEntries
+                        && Epochs.isSameEpoch(peerEntry.term(), report.getTerm())
+                        && peerEntry.term() >= report.getCommittedTerm()
+                        && peerEntry.index() >= report.getCommittedIndex());
     }
 
     /** Performs the repair, which must be {@linkplain #isProven proven}. Blocks. */

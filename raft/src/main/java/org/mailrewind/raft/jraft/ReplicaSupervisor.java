@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.proto.ProbeResponse;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,7 +100,7 @@ final class ReplicaSupervisor<A, R> {
     }
 
     /** Notes that {@code peer} runs a replica whose log ends at or before {@code peerEntry}. Never blocks. */
-    void onPeerContact(NodeAddress peer, LogPosition peerEntry) {
+    void onPeerContact(NodeAddress peer, LogPosition peerEntry, boolean holdsAllCommittedEntries) {
         PendingDiscard pending = pendingDiscard;
         if (pending == null) {
             return;
@@ -109,8 +110,38 @@ final class ReplicaSupervisor<A, R> {
                     RecoveryAction.KEEP_CONFLICTING_HISTORY,
                     new IOException(peer + " has the history of a forced recovery"));
         } else {
-            pending.requestProof(context, groupId, peer, peerEntry);
+            pending.requestProof(context, groupId, peer, peerEntry, holdsAllCommittedEntries);
         }
+    }
+
+    /** Returns the answer to a probe, without which the fences of restarted peers would wait. Never blocks. */
+    ProbeResponse createOutOfServiceResponse() {
+        PendingDiscard pending = pendingDiscard;
+        if (pending == null || stopped) {
+            return ProbeResponse.getDefaultInstance();
+        }
+        return pending.getReport().toBuilder()
+                .addAllHosts(context.hostsByGroup().getOrDefault(groupId, List.of()).stream().map(NodeAddress::toString).toList())
+                .setInstallationId(context.getInstallationId())
+                .build();
+    }
+
+    private ProbeResponse createDamageReport(LogPosition requiredEntry) throws IOException {
+        LogPosition discardedEntry = requiredEntry.max(directory.readDiscardedEntry());
+        CommitHistory history = directory.getCommitHistory();
+        long appliedIndex = stateMachine.getAppliedIndex();
+        LogPosition committedEntry = history.getLastEntry().max(new LogPosition(history.findTerm(appliedIndex), appliedIndex));
+        return ProbeResponse.newBuilder()
+                .setAwaitsProof(true)
+                .setTerm(Math.max(log.getTerm(), discardedEntry.max(committedEntry).term()))
+                .setIncomplete(true)
+                .setDiscardedTerm(discardedEntry.term())
+                .setDiscardedIndex(discardedEntry.index())
+                .setCommittedTerm(committedEntry.term())
+                .setCommittedIndex(committedEntry.index())
+                .setStartedEmpty(directory.isRestored() || directory.hasStartedEmpty())
+                .setStoredIndexes(directory.getStoredIndexes().getIndexes())
+                .build();
     }
 
     private long getStoredTerm() {
@@ -395,7 +426,7 @@ final class ReplicaSupervisor<A, R> {
                     entry,
                     damage);
         }
-        pendingDiscard = new PendingDiscard(entry, salvageableEntry, () -> {
+        pendingDiscard = new PendingDiscard(entry, salvageableEntry, createDamageReport(entry), () -> {
             if (action == RecoveryAction.REPAIR_LOG
                     && damage instanceof DamagedLogException logDamage
                     && neededAction.get() == action) {

@@ -34,7 +34,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         /** One replica's log loses entries that its state has applied, without a trace, and another disk is emptied. */
         CUT_LOG,
         /** All restart. One log is cut at damage, which leaves its last position, and another disk may be emptied. */
-        DAMAGED_LOG
+        DAMAGED_LOG,
+        /** As {@link #DAMAGED_LOG}, but with a demotion, damage that ends the service, and an old disk as further options. */
+        DAMAGE_AT_RESTART
     }
 
     /** The production rule, and weakened ones that must fail. */
@@ -47,7 +49,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         DISCARD_FOR_ANY_PEER,
         NO_DISCARDED_POSITION,
         NO_COMMITTED_POSITION,
-        ANY_DISK_IS_CONTINUOUS
+        ANY_DISK_IS_CONTINUOUS,
+        ANY_PEER_IS_UNFENCED,
+        ANY_QUORUM_SIZE_PROVES
     }
 
     private static final List<NodeAddress> VOTERS = IntStream.rangeClosed(1, 3)
@@ -99,6 +103,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             return new Disk(term, vote, log, entry, committedEntry);
         }
 
+        Disk cutLog(int length) {
+            return withLog(List.copyOf(log.subList(0, length))).withDiscardedEntry(getLastEntry().max(discardedEntry));
+        }
+
         Disk applyLog() {
             return new Disk(term, vote, log, discardedEntry, getLastEntry().max(committedEntry));
         }
@@ -113,7 +121,7 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         FOLLOWER,
         CANDIDATE,
         LEADER,
-        /** Out of service: it sends and answers nothing. */
+        /** Out of service: it answers only probes. */
         DAMAGED
     }
 
@@ -223,10 +231,10 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             if (scenario == Scenario.CUT_LOG && id == CUTTABLE) {
                 cutAppliedLog(state, id, successors);
             }
-            if (scenario == Scenario.DAMAGED_LOG && id == CUTTABLE) {
+            if ((scenario == Scenario.DAMAGED_LOG || scenario == Scenario.DAMAGE_AT_RESTART) && id == CUTTABLE) {
                 cutDamagedLog(state, id, successors);
             }
-            if (scenario == Scenario.DAMAGE_AND_DEMOTION || scenario == Scenario.RESUMED_MAJORITY) {
+            if (scenario == Scenario.DAMAGE_AND_DEMOTION || scenario == Scenario.RESUMED_MAJORITY || scenario == Scenario.DAMAGE_AT_RESTART) {
                 demoteVoter(state, id, successors);
             }
             if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) {
@@ -241,12 +249,17 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
                 restart(state, id, successors);
             }
             for (int peer = 0; peer < VOTERS.size(); peer++) {
-                if (peer != id && state.get(peer).role() != Role.DAMAGED) {
+                if (peer != id) {
                     probe(state, id, peer, successors);
+                }
+                if (peer != id && state.get(peer).role() != Role.DAMAGED) {
                     requestVote(state, id, peer, successors);
                     replicate(state, id, peer, successors);
                 }
             }
+        }
+        if (scenario == Scenario.RESTORED_DISK || scenario == Scenario.DAMAGE_AT_RESTART) {
+            copyDisk(state, successors);
         }
         return successors;
     }
@@ -282,13 +295,15 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
     private void cutDamagedLog(State state, int id, List<State> successors) {
         Disk disk = state.get(id).disk();
         for (int length = 0; length < disk.log().size() && state.restartCount() < maxRestartCount; length++) {
-            Disk cut = disk.withLog(List.copyOf(disk.log().subList(0, length)))
-                    .withDiscardedEntry(disk.getLastEntry().max(disk.discardedEntry()));
+            Disk cut = disk.cutLog(length);
             Replica intact = state.get(DEMOTABLE);
             Step step = new Step(state)
                     .set(id, cut, Role.FOLLOWER, RecoveryFence.raise(VOTERS.get(id)))
                     .set(DEMOTABLE, intact.disk(), Role.FOLLOWER, raiseFence(intact));
             restart(step.finish(), UNRELIABLE, successors);
+            if (scenario == Scenario.DAMAGE_AT_RESTART && length == 0) {
+                restart(step.set(id, disk, Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id))).finish(), UNRELIABLE, successors);
+            }
         }
     }
 
@@ -313,9 +328,7 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         LogPosition required = rule == Rule.DISCARD_FOR_ANY_PEER ? new LogPosition(1, 1) : disk.getLastEntry();
         if (peerIds.stream()
                 .filter(peer -> state.get(peer).disk().listVoters().contains(VOTERS.get(peer)))
-                .map(state::get)
-                .noneMatch(peer -> peer.role() != Role.DAMAGED
-                        && peer.disk().getLastEntry().isAtLeast(required))) {
+                .noneMatch(peer -> isProof(createPeerReport(state.get(peer)), VOTERS.get(peer), required))) {
             return;
         }
         LogPosition discarded = rule == Rule.NO_DISCARDED_POSITION
@@ -335,6 +348,11 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             step.violation = "the last copy of a committed entry is discarded";
         }
         successors.add(step.finish());
+    }
+
+    private boolean isProof(ReplicaReport report, NodeAddress peer, LogPosition requiredEntry) {
+        return report.lastEntry().isAtLeast(requiredEntry)
+                || (rule == Rule.ANY_QUORUM_SIZE_PROVES ? report.isUnfencedAndIntact() : report.holdsAllCommittedEntries(peer));
     }
 
     private static void resumeFromMajority(State state, int id, List<State> successors) {
@@ -443,20 +461,19 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             }
             successors.add(step.finish());
         }
-        if (id == UNRELIABLE && scenario == Scenario.RESTORED_DISK) {
+    }
+
+    private void copyDisk(State state, List<State> successors) {
+        if (state.restartCount() < maxRestartCount) {
             Step step = new Step(state);
-            step.backup = current;
+            step.backup = state.get(UNRELIABLE).disk();
             successors.add(step.finish());
         }
     }
 
-    private void probe(State state, int id, int peer, List<State> successors) {
-        Replica replica = state.get(id);
-        if (replica.fence().lifted()) {
-            return;
-        }
-        ReplicaReport reported = createReport(state.get(peer).disk());
-        ReplicaReport report = new ReplicaReport(
+    private ReplicaReport createPeerReport(Replica peer) {
+        ReplicaReport reported = createReport(peer.role() == Role.DAMAGED ? peer.disk().cutLog(0) : peer.disk());
+        return new ReplicaReport(
                 rule == Rule.NO_TERM_FLOOR ? 0 : reported.term(),
                 rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(),
                 reported.voters(),
@@ -465,8 +482,16 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
                 reported.committedEntry(),
                 reported.startedEmpty(),
                 reported.hosts(),
-                continuity && state.get(peer).fence().lifted(),
+                continuity && (peer.fence().lifted() || rule == Rule.ANY_PEER_IS_UNFENCED),
                 Map.of());
+    }
+
+    private void probe(State state, int id, int peer, List<State> successors) {
+        Replica replica = state.get(id);
+        if (replica.fence().lifted()) {
+            return;
+        }
+        ReplicaReport report = createPeerReport(state.get(peer));
         RecoveryFence fence = replica.fence().withReport(VOTERS.get(peer), report, createReport(replica.disk()));
         if (rule == Rule.ONE_REPORT_SUFFICES) {
             int thirdId = 3 - id - peer;

@@ -160,6 +160,14 @@ class RecoveryFenceTest {
         assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
     }
 
+    @ParameterizedTest
+    @CsvSource({"COMPLETE, true", "ANY_PEER_IS_UNFENCED, false", "ANY_QUORUM_SIZE_PROVES, false"})
+    void damagedReplicaMayRelyOnlyOnUnfencedVoters(Rule rule, boolean expectedSafe) {
+        Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AT_RESTART, rule, Integer.getInteger("model.terms", 2), 1, true));
+        System.out.println(rule + " with damage at a restart " + exploration);
+        assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
+    }
+
     @Test
     void resumingFromAnIntactMajorityIsSafe() {
         Exploration exploration = explore(new RaftModel(

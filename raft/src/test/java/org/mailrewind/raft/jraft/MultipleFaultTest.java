@@ -1,5 +1,12 @@
 package org.mailrewind.raft.jraft;
 
+import org.mailrewind.raft.wal.WalEntry;
+import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.raft.wal.RuntimeRecord;
+import org.mailrewind.raft.wal.WriteAheadLog;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
@@ -122,6 +129,65 @@ class MultipleFaultTest {
         startAll();
         assertNoLeader(cluster.nodes);
         waitForFailure(first, "lost log entries");
+    }
+
+    @ParameterizedTest(name = "after a demotion: {0}; the checkpoint is damaged: {1}")
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void uncommittedEntryOfADamagedReplicaDoesNotStopARestartedGroup(boolean isDemoted, boolean isCheckpointDamaged)
+            throws IOException {
+        if (isDemoted) {
+            appendAfterDemotion();
+        } else {
+            startCluster(TestCluster.NO_DEMOTION);
+            cluster.append("acknowledged");
+            cluster.waitForValues("old", "acknowledged");
+        }
+        for (Node node : isDemoted ? List.of(first, second) : cluster.nodes) {
+            node.waitUntilContinuous();
+            node.keepsRuntimeRecord = true;
+        }
+        if (isCheckpointDamaged) {
+            first.group.writeCheckpoint().join();
+        }
+        cluster.nodes.forEach(node -> cluster.network.isolate(node.address));
+        cluster.nodes.forEach(Node::kill);
+        cluster.network.heal();
+        appendToStoppedLog(first, "uncommitted");
+        damageFile(first.findFile(isCheckpointDamaged ? "state.values" : "0000000000000001.wal"), "acknowledged");
+
+        startAll();
+
+        cluster.append("new");
+        cluster.waitForValues("old", "acknowledged", "new");
+    }
+
+    private static void appendToStoppedLog(Node node, String value) throws IOException {
+        try (WriteAheadLog sharedLog = WriteAheadLog.open(node.directory.resolve("log"), TestCluster.LOG_BYTES,
+                new RuntimeRecord(node.getRuntimeDirectory(), node.address), () -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
+            GroupLog log = sharedLog.openGroup(TestCluster.GROUP);
+            long lastIndex = log.getLastIndex();
+            log.append(List.of(new WalEntry(lastIndex + 1, log.getEntryTerm(lastIndex), true, StandardCharsets.UTF_8.encode(value))));
+            log.sync();
+        }
+    }
+
+    @Test
+    void restoredSecondVoterProvesNothingToADamagedReplica() throws IOException {
+        appendAfterDemotion();
+        Path backup = second.copyDisk();
+        cluster.append("last");
+        cluster.waitForValues("old", "acknowledged", "last");
+        killWithDamagedCheckpoint(first);
+        second.kill();
+        second.restoreDisk(backup);
+        // A power loss can drop the unsynced writes of these files.
+        Files.deleteIfExists(first.findFile("committed").resolveSibling("stored-indexes"));
+        Files.delete(first.findFile("committed"));
+
+        startAll();
+
+        assertNoLeader(cluster.nodes);
+        assertThat(first.findFile("state.values")).content().contains("last");
     }
 
     private static void startWithUnopenedState(Node node) throws IOException {
