@@ -34,7 +34,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if arguments.scenario == "frozen":
             log_progress(f"storage{cluster.find_leader(0)} leads the shard")
             cluster.signal_node(3, signal.SIGSTOP)
-            time.sleep(5)  # The leader closes its connection, in which storage3 would find the emails.
+            cluster.deliver_filler(ADDRESS, 20)  # Fills the socket buffers, in which storage3 would find the emails.
         else:
             cluster.kill_nodes(3)
         acknowledged = cluster.deliver_emails(ADDRESS, "before", 5)

@@ -120,9 +120,11 @@ public record RecoveryFence(
     }
 
     private boolean areOtherVotersUnfenced(List<NodeAddress> voters, ReplicaReport own) {
-        List<NodeAddress> otherVoters = voters.stream().filter(voter -> !voter.equals(self)).toList();
+        List<NodeAddress> otherVoters =
+                voters.stream().filter(voter -> !voter.equals(self)).toList();
         return !otherVoters.isEmpty()
-                && filterByReport(otherVoters, own, ReplicaReport::isUnfencedAndIntact).equals(otherVoters);
+                && filterByReport(otherVoters, own, ReplicaReport::isUnfencedAndIntact)
+                        .equals(otherVoters);
     }
 
     /** Returns whether this replica is continuous, and a majority together with one or more unfenced voters. */
@@ -136,8 +138,8 @@ public record RecoveryFence(
             return false;
         }
         List<NodeAddress> voters = findNewestVoters(own);
-        int unfencedCount = filterByReport(voters, own, ReplicaReport::isUnfencedAndIntact)
-                .size();
+        int unfencedCount =
+                filterByReport(voters, own, ReplicaReport::isUnfencedAndIntact).size();
         return unfencedCount > 0 && unfencedCount + (voters.contains(self) ? 1 : 0) > voters.size() / 2;
     }
 

@@ -79,6 +79,7 @@ final class Elector {
     private final BooleanSupplier storageAllowsCampaign;
     private final Supplier<StorageState> storageState;
     private final HistoryGuard historyGuard;
+    private final EmptiedPeers emptiedPeers;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
 
@@ -114,6 +115,7 @@ final class Elector {
             HistoryGuard historyGuard,
             boolean continuous) {
         this.historyGuard = historyGuard;
+        this.emptiedPeers = new EmptiedPeers(context.address());
         this.storageState = storageState;
         this.context = context;
         this.node = node;
@@ -152,11 +154,11 @@ final class Elector {
         return own.incomplete() || fence.isProvenRestored(context.address(), own);
     }
 
-    /** Returns why the fence stays although no voter is missing, in words for an operator. */
+    /** Returns why the fence stays, or no pre-vote counts, although no voter is missing, in words for an operator. */
     Optional<String> findFenceObstacle() {
         RecoveryFence current = fence;
         if (current.lifted()) {
-            return Optional.empty();
+            return findEmptiedPeersObstacle();
         }
         ReplicaReport own = createOwnReport();
         List<NodeAddress> awaited = current.listAwaitedVoters(own);
@@ -176,11 +178,23 @@ final class Elector {
         }
         List<NodeAddress> emptied = current.listEmptiedQuorum(own);
         if (!emptied.isEmpty() && current.floors() == null) {
-            return Optional.of("the voters " + emptied + " have all lost their data or were restored from copies, and"
-                    + " may have held acknowledged writes that no other replica has; put one of their original disks"
-                    + " back, or see `cluster force-recover`");
+            return Optional.of(describeEmptiedVoters(emptied));
         }
         return Optional.empty();
+    }
+
+    private static String describeEmptiedVoters(List<NodeAddress> voters) {
+        return "the voters " + voters + " have all lost their data or were restored from copies, and"
+                + " may have held acknowledged writes that no other replica has; put one of their original disks"
+                + " back, or see `cluster force-recover`";
+    }
+
+    private synchronized Optional<String> findEmptiedPeersObstacle() {
+        List<NodeAddress> emptied =
+                emptiedPeers.listEmptiedVoters(node.getMembership().listAllVoters());
+        return emptied.size() > 1 && storageState.get().committedEntry().index() > 0
+                ? Optional.of(describeEmptiedVoters(emptied))
+                : Optional.empty();
     }
 
     /** Stops campaigning for good, because the replica is about to stop. */
@@ -250,7 +264,8 @@ final class Elector {
             hosts.addAll(membership.learners());
         }
         // A sole voter can commit entries of which this replica has not heard.
-        boolean mayHaveSoleVoter = membership.isJoint() && Math.min(membership.voters().size(), membership.oldVoters().size()) == 1;
+        boolean mayHaveSoleVoter = membership.isJoint()
+                && Math.min(membership.voters().size(), membership.oldVoters().size()) == 1;
         return new ReplicaReport(
                 term.getAsLong(),
                 lastEntry,
@@ -415,12 +430,16 @@ final class Elector {
         if (response != null && (response.getRunning() || response.getAwaitsProof()) && admitResponse(peer, response)) {
             highestTerm = Math.max(highestTerm, response.getTerm());
             ReplicaReport report = parseReport(response);
+            emptiedPeers.recordResponse(peer, response);
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
                 precedingVoters.remove(peer);
             }
-            if (response.getWouldVote()) {
+            if (response.getWouldVote()
+                    && (storageState.get().committedEntry().index() == 0
+                            || emptiedPeers.allowsVoteOf(
+                                    peer, node.getMembership().listAllVoters()))) {
                 grantTicks.put(peer, tick);
             } else if (leader == null && tick < rapidProbingEndTick) {
                 runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
@@ -430,24 +449,28 @@ final class Elector {
     }
 
     static ReplicaReport parseReport(ProbeResponse response) {
-            return new ReplicaReport(
-                    response.getTerm(),
-                    new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
-                    response.getVotersList().stream().map(NodeAddress::parse).toList(),
-                    response.getIncomplete(),
-                    new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
-                    new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
-                    hasStartedEmpty(response),
-                    response.getHostsList().stream().map(NodeAddress::parse).toList(),
-                    response.getUnfenced(),
-                    StoredIndexes.parseIndexes(response.getStoredIndexes()));
+        return new ReplicaReport(
+                response.getTerm(),
+                new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
+                response.getVotersList().stream().map(NodeAddress::parse).toList(),
+                response.getIncomplete(),
+                new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
+                new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
+                hasStartedEmpty(response),
+                response.getHostsList().stream().map(NodeAddress::parse).toList(),
+                response.getUnfenced(),
+                StoredIndexes.parseIndexes(response.getStoredIndexes()));
     }
 
     /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */
+    static boolean isEarlierRelease(ProbeResponse response) {
+        return response.getHostsCount() == 0 && !response.hasStoredIndexes();
+    }
+
     static boolean hasStartedEmpty(ProbeResponse response) {
-        boolean isEarlierRelease = response.getHostsCount() == 0 && !response.hasStoredIndexes();
-        return response.getStartedEmpty()
-                || (isEarlierRelease && response.getLastLogIndex() == 0 && response.getDiscardedIndex() == 0);
+        return isEarlierRelease(response)
+                ? response.getDiscardedIndex() == 0 && (response.getIncomplete() || response.getLastLogIndex() == 0)
+                : response.getStartedEmpty();
     }
 
     /** Returns whether {@code response} describes this replica's history. */

@@ -236,8 +236,8 @@ final class InboundMessages {
                         .setTerm(getAnnouncedTerm(replica));
             } else if (replica == null) {
                 Optional.ofNullable(replicas.get(group.getId()))
-                        .ifPresent(supervisor ->
-                                supervisor.onPeerContact(leader, new LogPosition(group.getTerm(), Long.MAX_VALUE), false));
+                        .ifPresent(supervisor -> supervisor.onPeerContact(
+                                leader, new LogPosition(group.getTerm(), Long.MAX_VALUE), false));
             }
             response.addGroups(answer);
         }
@@ -259,11 +259,14 @@ final class InboundMessages {
         if (supervisor != null) {
             supervisor.onPeerContact(
                     NodeAddress.parse(request.getSender()),
-                    new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()), request.getHoldsAllCommittedEntries());
+                    new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()),
+                    request.getHoldsAllCommittedEntries());
         }
         Incarnation<?, ?> replica = findRunning(request.getGroupId());
         return CompletableFuture.completedFuture(
-                supervisor != null && replica == null ? supervisor.createOutOfServiceResponse() : answerProbe(replica, request));
+                supervisor != null && replica == null
+                        ? supervisor.createOutOfServiceResponse()
+                        : answerProbe(replica, request));
     }
 
     private static ProbeResponse answerProbe(@Nullable Incarnation<?, ?> replica, ProbeRequest request) {

@@ -1,13 +1,13 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.fence.ReplicaReport;
-import org.mailrewind.raft.fence.Epochs;
-import org.mailrewind.raft.proto.ProbeResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.ReplicaReport;
 import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -28,7 +28,8 @@ final class PendingDiscard {
     private final AtomicBoolean requestInFlight = new AtomicBoolean();
     private volatile boolean proven;
 
-    PendingDiscard(LogPosition requiredEntry, LogPosition salvageableEntry, ProbeResponse report, DiskOperation discard) {
+    PendingDiscard(
+            LogPosition requiredEntry, LogPosition salvageableEntry, ProbeResponse report, DiskOperation discard) {
         this.report = report;
         this.salvageableEntry = salvageableEntry;
         this.requiredEntry = requiredEntry;
@@ -54,8 +55,15 @@ final class PendingDiscard {
     }
 
     /** Asks {@code peer} for the proof, if its log, which ends at or before {@code peerEntry}, may suffice. */
-    void requestProof(NodeContext context, String groupId, NodeAddress peer, LogPosition peerEntry, boolean holdsAllCommittedEntries) {
-        if (proven || !isSufficientLog(peerEntry, holdsAllCommittedEntries) || !requestInFlight.compareAndSet(false, true)) {
+    void requestProof(
+            NodeContext context,
+            String groupId,
+            NodeAddress peer,
+            LogPosition peerEntry,
+            boolean holdsAllCommittedEntries) {
+        if (proven
+                || !isSufficientLog(peerEntry, holdsAllCommittedEntries)
+                || !requestInFlight.compareAndSet(false, true)) {
             return;
         }
         ProbeRequest request = ProbeRequest.newBuilder()
@@ -66,7 +74,7 @@ final class PendingDiscard {
         context.client()
                 .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
                 .whenComplete((response, _) -> {
-if (response != null && isProof(context, peer, response)) {
+                    if (response != null && isProof(context, peer, response)) {
                         proven = true;
                     }
                     requestInFlight.set(false);
@@ -78,7 +86,8 @@ if (response != null && isProof(context, peer, response)) {
         boolean isSameInstallation = response.getInstallationId().equals(context.getInstallationId());
         // A learner cannot become the leader that would send its copy.
         return peerReport.voters().contains(peer)
-                && isSufficientLog(peerReport.lastEntry(), isSameInstallation && peerReport.holdsAllCommittedEntries(peer));
+                && isSufficientLog(
+                        peerReport.lastEntry(), isSameInstallation && peerReport.holdsAllCommittedEntries(peer));
     }
 
     private boolean isSufficientLog(LogPosition peerEntry, boolean holdsAllCommittedEntries) {

@@ -1,6 +1,5 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.proto.ProbeResponse;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.WriteAheadLog;
@@ -121,7 +121,9 @@ final class ReplicaSupervisor<A, R> {
             return ProbeResponse.getDefaultInstance();
         }
         return pending.getReport().toBuilder()
-                .addAllHosts(context.hostsByGroup().getOrDefault(groupId, List.of()).stream().map(NodeAddress::toString).toList())
+                .addAllHosts(context.hostsByGroup().getOrDefault(groupId, List.of()).stream()
+                        .map(NodeAddress::toString)
+                        .toList())
                 .setInstallationId(context.getInstallationId())
                 .build();
     }
@@ -130,10 +132,12 @@ final class ReplicaSupervisor<A, R> {
         LogPosition discardedEntry = requiredEntry.max(directory.readDiscardedEntry());
         CommitHistory history = directory.getCommitHistory();
         long appliedIndex = stateMachine.getAppliedIndex();
-        LogPosition committedEntry = history.getLastEntry().max(new LogPosition(history.findTerm(appliedIndex), appliedIndex));
+        LogPosition committedEntry =
+                history.getLastEntry().max(new LogPosition(history.findTerm(appliedIndex), appliedIndex));
         return ProbeResponse.newBuilder()
                 .setAwaitsProof(true)
-                .setTerm(Math.max(log.getTerm(), discardedEntry.max(committedEntry).term()))
+                .setTerm(Math.max(
+                        log.getTerm(), discardedEntry.max(committedEntry).term()))
                 .setIncomplete(true)
                 .setDiscardedTerm(discardedEntry.term())
                 .setDiscardedIndex(discardedEntry.index())

@@ -104,7 +104,8 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
         }
 
         Disk cutLog(int length) {
-            return withLog(List.copyOf(log.subList(0, length))).withDiscardedEntry(getLastEntry().max(discardedEntry));
+            return withLog(List.copyOf(log.subList(0, length)))
+                    .withDiscardedEntry(getLastEntry().max(discardedEntry));
         }
 
         Disk applyLog() {
@@ -234,7 +235,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
             if ((scenario == Scenario.DAMAGED_LOG || scenario == Scenario.DAMAGE_AT_RESTART) && id == CUTTABLE) {
                 cutDamagedLog(state, id, successors);
             }
-            if (scenario == Scenario.DAMAGE_AND_DEMOTION || scenario == Scenario.RESUMED_MAJORITY || scenario == Scenario.DAMAGE_AT_RESTART) {
+            if (scenario == Scenario.DAMAGE_AND_DEMOTION
+                    || scenario == Scenario.RESUMED_MAJORITY
+                    || scenario == Scenario.DAMAGE_AT_RESTART) {
                 demoteVoter(state, id, successors);
             }
             if (scenario == Scenario.DAMAGE_AND_DEMOTION && id != DEMOTABLE) {
@@ -302,7 +305,11 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
                     .set(DEMOTABLE, intact.disk(), Role.FOLLOWER, raiseFence(intact));
             restart(step.finish(), UNRELIABLE, successors);
             if (scenario == Scenario.DAMAGE_AT_RESTART && length == 0) {
-                restart(step.set(id, disk, Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id))).finish(), UNRELIABLE, successors);
+                restart(
+                        step.set(id, disk, Role.DAMAGED, RecoveryFence.raise(VOTERS.get(id)))
+                                .finish(),
+                        UNRELIABLE,
+                        successors);
             }
         }
     }
@@ -352,7 +359,9 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
 
     private boolean isProof(ReplicaReport report, NodeAddress peer, LogPosition requiredEntry) {
         return report.lastEntry().isAtLeast(requiredEntry)
-                || (rule == Rule.ANY_QUORUM_SIZE_PROVES ? report.isUnfencedAndIntact() : report.holdsAllCommittedEntries(peer));
+                || (rule == Rule.ANY_QUORUM_SIZE_PROVES
+                        ? report.isUnfencedAndIntact()
+                        : report.holdsAllCommittedEntries(peer));
     }
 
     private static void resumeFromMajority(State state, int id, List<State> successors) {
@@ -472,7 +481,8 @@ record RaftModel(Scenario scenario, Rule rule, int maxTerm, int maxRestartCount,
     }
 
     private ReplicaReport createPeerReport(Replica peer) {
-        ReplicaReport reported = createReport(peer.role() == Role.DAMAGED ? peer.disk().cutLog(0) : peer.disk());
+        ReplicaReport reported =
+                createReport(peer.role() == Role.DAMAGED ? peer.disk().cutLog(0) : peer.disk());
         return new ReplicaReport(
                 rule == Rule.NO_TERM_FLOOR ? 0 : reported.term(),
                 rule == Rule.NO_LOG_FLOOR ? LogPosition.EMPTY : reported.lastEntry(),

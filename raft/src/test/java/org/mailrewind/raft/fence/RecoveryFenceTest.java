@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -161,9 +162,27 @@ class RecoveryFenceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2, 1, true", "2, 0, false", "3, 2, true", "3, 1, false", "1, 0, false"})
+    void damagedReplicaVotesBelowItsDiscardedEntryOnlyIfAllOtherVotersAreUnfenced(
+            int voterCount, int unfencedCount, boolean expectedVote) {
+        List<NodeAddress> voters = NODES.subList(0, voterCount);
+        LogPosition entry = new LogPosition(7, 40);
+        ReplicaReport own = new ReplicaReport(
+                7, new LogPosition(7, 30), voters, true, new LogPosition(7, 43), entry, false, List.of());
+        RecoveryFence fence = RecoveryFence.raise(NODES.getFirst()).withOwnState(own);
+        for (int index = 1; index < voterCount; index++) {
+            ReplicaReport report = new ReplicaReport(
+                    7, entry, voters, false, LogPosition.EMPTY, entry, false, voters, index <= unfencedCount, Map.of());
+            fence = fence.withReport(NODES.get(index), report, own);
+        }
+        assertThat(fence.allowsVote(8, entry)).isEqualTo(expectedVote);
+    }
+
+    @EnabledIfSystemProperty(named = "model.terms", matches = ".+", disabledReason = "visits 3.6 million states")
+    @ParameterizedTest
     @CsvSource({"COMPLETE, true", "ANY_PEER_IS_UNFENCED, false", "ANY_QUORUM_SIZE_PROVES, false"})
     void damagedReplicaMayRelyOnlyOnUnfencedVoters(Rule rule, boolean expectedSafe) {
-        Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AT_RESTART, rule, Integer.getInteger("model.terms", 2), 1, true));
+        Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AT_RESTART, rule, MAX_TERM, 1, true));
         System.out.println(rule + " with damage at a restart " + exploration);
         assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
     }

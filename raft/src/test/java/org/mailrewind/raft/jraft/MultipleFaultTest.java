@@ -1,33 +1,37 @@
 package org.mailrewind.raft.jraft;
 
-import org.mailrewind.raft.wal.WalEntry;
-import org.mailrewind.raft.wal.GroupLog;
-import org.mailrewind.raft.wal.RuntimeRecord;
-import org.mailrewind.raft.wal.WriteAheadLog;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.params.provider.CsvSource;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.raft.jraft.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.jraft.RecoveryTest.damageFile;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.jraft.TestCluster.Node;
 import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.wal.GroupLog;
+import org.mailrewind.raft.wal.RuntimeRecord;
+import org.mailrewind.raft.wal.WalEntry;
+import org.mailrewind.raft.wal.WriteAheadLog;
+import org.mailrewind.rpc.RpcServer;
 
 /** Two or three faults at once, and the operator's ways out of them. */
 class MultipleFaultTest {
@@ -162,11 +166,17 @@ class MultipleFaultTest {
     }
 
     private static void appendToStoppedLog(Node node, String value) throws IOException {
-        try (WriteAheadLog sharedLog = WriteAheadLog.open(node.directory.resolve("log"), TestCluster.LOG_BYTES,
-                new RuntimeRecord(node.getRuntimeDirectory(), node.address), () -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
+        try (WriteAheadLog sharedLog = WriteAheadLog.open(
+                node.directory.resolve("log"),
+                TestCluster.LOG_BYTES,
+                new RuntimeRecord(node.getRuntimeDirectory(), node.address),
+                () -> {},
+                (_, _) -> {},
+                new SimpleMeterRegistry())) {
             GroupLog log = sharedLog.openGroup(TestCluster.GROUP);
             long lastIndex = log.getLastIndex();
-            log.append(List.of(new WalEntry(lastIndex + 1, log.getEntryTerm(lastIndex), true, StandardCharsets.UTF_8.encode(value))));
+            log.append(List.of(new WalEntry(
+                    lastIndex + 1, log.getEntryTerm(lastIndex), true, StandardCharsets.UTF_8.encode(value))));
             log.sync();
         }
     }
@@ -301,8 +311,46 @@ class MultipleFaultTest {
         ProbeResponse.Builder response =
                 ProbeResponse.newBuilder().setRunning(true).setIncomplete(true);
         assertThat(Elector.hasStartedEmpty(response.build())).isTrue();
+        assertThat(Elector.hasStartedEmpty(response.setLastLogIndex(3).build()))
+                .as("after a partial catch-up")
+                .isTrue();
         assertThat(Elector.hasStartedEmpty(response.setDiscardedIndex(5).build()))
                 .isFalse();
+    }
+
+    @Test
+    void unfencedReplicaIgnoresThePreVotesOfTwoEmptiedPeersOfAnEarlierRelease() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        cluster.network.isolate(third.address);
+        first.kill();
+        second.kill();
+        waitUntil("the loss of the leader", () -> third.group.getLeader().isEmpty());
+        long term = third.group.getTerm();
+        ProbeResponse emptied = ProbeResponse.newBuilder()
+                .setRunning(true)
+                .setIncomplete(true)
+                .setWouldVote(true)
+                .build();
+        AtomicReference<ProbeResponse> secondResponse = new AtomicReference<>(emptied);
+        AtomicInteger probeCount = new AtomicInteger();
+        try (RpcServer firstServer = cluster.network.newServer(first.address);
+                RpcServer secondServer = cluster.network.newServer(second.address)) {
+            firstServer.register(LibraryProtocol.PROBE, _ -> completedFuture(emptied));
+            secondServer.register(LibraryProtocol.PROBE, _ -> {
+                probeCount.incrementAndGet();
+                return completedFuture(secondResponse.get());
+            });
+            cluster.network.heal();
+            waitUntil("repeated probes", () -> probeCount.get() > 15);
+            assertThat(third.group.getTerm()).isEqualTo(term);
+            waitForFailure(third, "have all lost their data");
+
+            secondResponse.set(ProbeResponse.newBuilder()
+                    .setRunning(true)
+                    .setLastLogIndex(1)
+                    .build());
+            waitUntil("a campaign", () -> third.group.getTerm() > term);
+        }
     }
 
     @Test
