@@ -20,11 +20,8 @@ them behind the damage and reported the last one as lost. Every fence took that 
 none, so once all voters have answered, it takes its floor from intact logs and applied commands only. It already did that beside an unfenced
 majority. Two such replicas elect a leader by Raft's own rules, whose first entry lifts the damaged replica's fence. No message or file changes.
 
-**Still open.** These wait for an operator:
-
-- An intact voter has rebooted, for which [no general fix exists](bug-H11-failed-log-sync.md).
-- The third voter was demoted, so the damaged replica's vote is needed. It would have to learn that its peer has forgotten nothing; that was not attempted.
-- The damage is in the checkpoint, so the replica is out of service and answers no fence.
+**Still open.** The group waits for an operator if an intact voter has rebooted, for which [no general fix exists](bug-H11-failed-log-sync.md), or was down
+for over 5 minutes. The cases with [a demotion or a damaged checkpoint](bug-H11-demotion-or-damaged-checkpoint.md) are fixed.
 
 **Tests.** `RecoveryFenceTest.uncommittedEntriesOfADamagedLogDoNotFenceAContinuousReplica` failed without the fix.
 `onlyContinuousReplicasMayIgnoreTheEntriesThatAPeerLost` checks the rule in the model. `damaged_log_with_uncommitted_entry_stops_shard.py --scenario same-boot`

@@ -18,8 +18,16 @@ segment file is shared with the checkpoint by a hard link, and the checkpoint's 
 C catches up and the user expunges the email through B and C. In another, nobody expunges it, C stays behind, and B's disk is emptied. A
 receives the same messages in both. The bound requires that it erases the email in the first, and P1 that it keeps the only copy in the second.
 
-The script's case is narrower, because its replica may have seen the expunge, and the argument does not cover that. Two designs for it were
-examined in the code, and neither was built:
+**No safe fix exists for the script's case either,** in which A may have applied the expunge. Two executions look like the script's to A, and need the body:
+
+1. B and C never return. The operator recovers the shard from A and cancels the expunge. Time without a leader does not count against the undo window, because no
+   undo can run in it, and A has the only copy. `undo_after_leaderless_period_restores_mail.py` runs this on real processes: after the same expunge, kills and 180 s, the
+   email returns with its bytes. Any change that makes the first script pass makes this one fail, so the two demands exclude each other.
+2. Let the window follow the wall clock instead, and let the coordinator run on other nodes. One second after the expunge, A, B and C are each cut off from every
+   node, and the coordinator accepts an undo of the expunge, well within the window. Each replica sees what A sees in the script, so each erases the body.
+   After the partition the undo must continue (UND-8, STO-2), and no copy is left although no disk has failed. This one is an argument, and was not run.
+
+The product keeps the mail, and STO-5 names the exception. Two designs had been examined before, and neither was built:
 
 | Design | Obstacle |
 | --- | --- |

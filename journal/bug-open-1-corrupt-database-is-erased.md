@@ -33,3 +33,4 @@ power loss tore now causes a local rebuild. No command extracts mail from kept u
 **Tests.** `MultipleFaultTest.unopenedState*` and `forcedRecoveryKeepsUnopenedFiles` failed with the supervisor's check removed, and
 `SalvageTest.filesThatDoNotOpenStayUntilTheRowsAreReplaced` with the deletion restored. `corrupt_database_is_erased_at_start.py` exited with 1 in
 all four scenarios, and exits with 0. `BodySegmentTest` had required the empty database; it now requires the report of damage and the intact value.
+`ShardReplicaTest.databaseWithUnreadableCountersStaysOnDisk` covers `openStateMachine`, and failed with its deletion restored.

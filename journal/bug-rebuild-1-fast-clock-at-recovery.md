@@ -9,3 +9,7 @@
 **Fix.** A time correction lowers the time of each gap. A gap also keeps its original time, because UIDVALIDITY values are derived from that when a folder is read.
 
 **Tests.** `HistoryGapTest.timeCorrectionLowersTheTimeOfAGapButNoUidValidity` failed with the fix disabled. `fast_clock_at_recovery_empties_later_undo.py` passes.
+
+**A review by a second model** found the same kind of mistake in `KeptData`. It chose a discarded replica's mail by the survivor's last time. If that time
+was ahead and only the discarded history had the correction, no mail was kept. A gap now also reports its position, which bounds the shared history.
+`KeptDataTest.mailAfterALostTimeCorrectionIsKept` failed with that disabled. The case was not run on real processes.
