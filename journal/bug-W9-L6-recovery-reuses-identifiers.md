@@ -42,16 +42,14 @@ The node's refusal has only a unit test of its condition, in `RecoveryRoutesTest
 after a change and a second resume, therefore kept its lost flags. A model found this by reading `Folder.getSharedModseq`. A folder now keeps
 every range, at about 10 bytes per resume. `HistoryGapTest.clientThatSawLostEntriesIsResynchronizedAfterASecondResume` failed with only the last range kept.
 
+**From a deposed leader.** Its log can end with an uncommitted email at the position of a lost one (`uncommitted_entry_reuses_email_id.py`).
+Its files are the same whether or not the followers received that entry, so no recovery was right in both cases while an `EMAILID` was only a position.
+The [fix of export-2](bug-export-2-restore-reuses-email-ids.md) adds a value of the leader that logged the email, and the script now exits with 0.
+
 ## What no fix can do
 
 - A write that only destroyed disks held is gone; `--accept-data-loss` accepts exactly that.
 - A leader that runs release 0.2.0 reuses identifiers if a node of 0.2.0 gets the request, since no code of this release then takes part.
-- A survivor that was a deposed leader can end with an entry whose `EMAILID` a lost email had (`uncommitted_entry_reuses_email_id.py`).
-  Take two executions in which leader A logs an email at position 2, hears nothing more and dies. In the first, the followers received the
-  entry, and a client read that email as `M2`. In the second they did not, and a client read another email as `M2`. Both followers are then
-  lost. A's files are equal in both. The first requires that its email keeps `M2`, and the second forbids it, so no recovery is right in both.
-  That holds while an `EMAILID` is a position. One that included the entry's term would avoid it for new mail. But the position is the
-  email's key in rows, verbs, notices and the admin API, so that was not attempted.
 
 **Cost.** Sessions end after a resume. Deliveries wait for the coordinator's first heartbeat, 10 s at most. An import into a
 recovered shard may not keep its UIDVALIDITY. Kept data needs space and outlives the erasure bound.

@@ -134,7 +134,11 @@ final class MaildirDump {
             }
             Files.setLastModifiedTime(temporary, FileTime.fromMillis(email.internalDateMs()));
             DurableFiles.sync(temporary);
-            Files.move(temporary, messages.resolve(getFileName(id, email, uid, flags)), StandardCopyOption.ATOMIC_MOVE);
+            String emailId = id.formatWithSalt(mailbox.getShard().getEmailIdSalt(id.value()));
+            Files.move(
+                    temporary,
+                    messages.resolve(getFileName(emailId, email, uid, flags)),
+                    StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(messages);
             messageCount++;
         } catch (IOException e) {
@@ -151,7 +155,7 @@ final class MaildirDump {
     }
 
     /** The format of an export, by which an import finds the email in any folder. */
-    private static String getFileName(EmailId id, StoredEmail email, long uid, FlagSet flags) {
+    private static String getFileName(String id, StoredEmail email, long uid, FlagSet flags) {
         return Instant.ofEpochMilli(email.internalDateMs()).getEpochSecond() + "." + id + "U" + uid + ".mailrewind,S="
                 + email.sizeBytes() + ":2,"
                 + (Flags.hasAny(flags, Flags.FLAGGED) ? "F" : "")

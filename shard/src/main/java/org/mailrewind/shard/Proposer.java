@@ -1,6 +1,7 @@
 package org.mailrewind.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -44,6 +45,8 @@ final class Proposer {
 
     private static final long MAX_PENDING_BYTES = 32 << 20;
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     /** What may delay or refuse a command. */
     enum Priority {
         /** A client's write: it is refused while the disk is full. */
@@ -79,6 +82,7 @@ final class Proposer {
     private int entriesInFlight;
     private long lastEntryTimeMs;
     private boolean draining;
+    private volatile int idSalt = generateIdSalt();
 
     /** @param nodeAvailableBytes the budget that the proposers of a node share */
     Proposer(
@@ -90,6 +94,15 @@ final class Proposer {
         this.clock = clock;
         this.featureLevel = featureLevel;
         this.nodeAvailableBytes = nodeAvailableBytes;
+    }
+
+    private static int generateIdSalt() {
+        return RANDOM.nextInt(1, Integer.MAX_VALUE);
+    }
+
+    /** Call when a leadership ends: the next one may log other emails at the positions of its uncommitted entries. */
+    void renewIdSalt() {
+        idSalt = generateIdSalt();
     }
 
     /** Logs a command that belongs to no client. */
@@ -230,9 +243,11 @@ final class Proposer {
 
     /** @param minPriority a lower bound of the commands' priorities, which decides how much disk reserve they may use */
     private void propose(List<Pending> batch, Priority minPriority) {
+        FeatureLevel level = featureLevel.get();
         Entry.Builder builder = Entry.newBuilder()
                 .setTimeMs(clock.millis())
-                .setFeatureLevel(featureLevel.get().getFieldValue());
+                .setFeatureLevel(level.getFieldValue())
+                .setIdSalt(level.isAtLeast(FeatureLevel.RELEASE_0_3) ? idSalt : 0);
         batch.forEach(pending -> builder.addCommands(pending.command()));
         Entry entry = builder.build();
         CompletableFuture<List<Object>> results;

@@ -400,6 +400,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public void onLeaderStop() {
             leading = false;
+            proposer.renewIdSalt();
             gapService.onLeaderStop();
             changes.clear();
             watches.close();

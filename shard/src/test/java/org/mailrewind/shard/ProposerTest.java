@@ -55,6 +55,22 @@ class ProposerTest {
     }
 
     @Test
+    void eachLeadershipHasItsOwnIdSaltFromLevel3() {
+        level = FeatureLevel.RELEASE_0_2;
+        assertThat(readProposedIdSalt()).isZero();
+        level = FeatureLevel.RELEASE_0_3;
+        int firstSalt = readProposedIdSalt();
+        assertThat(readProposedIdSalt()).isPositive().isEqualTo(firstSalt);
+        proposer.renewIdSalt();
+        assertThat(readProposedIdSalt()).isPositive().isNotEqualTo(firstSalt);
+    }
+
+    private int readProposedIdSalt() {
+        proposer.submit(Command.newBuilder());
+        return commitAll().getFirst().getIdSalt();
+    }
+
+    @Test
     void commandsWaitForAnEntryInFlightAndThenShareOne() {
         List<CompletableFuture<Object>> results = LongStream.range(0, 10)
                 .mapToObj(i -> submit(10, Priority.WRITE))

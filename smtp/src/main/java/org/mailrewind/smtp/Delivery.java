@@ -89,6 +89,7 @@ final class Delivery {
         Reply refusal = Reply.UNAVAILABLE;
 
         long emailId;
+        int emailIdSalt;
 
         /** Null if this copy has its own body. */
         @Nullable
@@ -251,6 +252,7 @@ final class Delivery {
 
     private Copy recordSuccess(Copy copy, Delivered delivered) {
         copy.emailId = delivered.getEmailId();
+        copy.emailIdSalt = delivered.getEmailIdSalt();
         copy.outcome = delivered.getDuplicate() ? DeliveryOutcome.DUPLICATE : DeliveryOutcome.STORED;
         return copy;
     }
@@ -427,7 +429,7 @@ final class Delivery {
 
     private static Reply createAcceptance(Copy copy) {
         String status = copy.outcome == DeliveryOutcome.DUPLICATE ? "Already accepted" : "Accepted";
-        return new Reply(250, "2.0.0 " + status + " as " + new EmailId(copy.emailId));
+        return new Reply(250, "2.0.0 " + status + " as " + new EmailId(copy.emailId).formatWithSalt(copy.emailIdSalt));
     }
 
     private DeliveryIdentity describeIdentity(Copy copy) {

@@ -179,7 +179,7 @@ final class CutoverDraft {
             effects.add(writer.writeChange(
                     change, isHidden, page.getDeleted(), withdrawnEffects.get(change.getMessageId())));
         }
-        notice.putChangePage(pageIndex, page.getChangesList(), source);
+        notice.putChangePage(pageIndex, page.getChangesList(), source, draft.reader);
         if (stageId == 0) {
             inlineDiff.addAllChanges(page.getChangesList()).addAllHiddenChanges(page.getHiddenChangesList());
             queue.addSealBytes(page.getSerializedSize());

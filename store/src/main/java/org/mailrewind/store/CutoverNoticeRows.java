@@ -36,11 +36,12 @@ final class CutoverNoticeRows {
     }
 
     /** Adds the next page, or replaces one whose changes have been withdrawn. */
-    void putChangePage(int pageIndex, List<ChangeRecord> changes, CutoverSource source) {
+    void putChangePage(int pageIndex, List<ChangeRecord> changes, CutoverSource source, ShardReader shard) {
         NoticePage.Builder page = NoticePage.newBuilder();
         for (ChangeRecord change : changes) {
             NoticeChange described = NoticeChange.newBuilder()
                     .setChange(change)
+                    .setEmailIdSalt(shard.getEmailIdSalt(change.getEmailId()))
                     .setEmail(source.describeEmail(new EmailId(change.getEmailId())))
                     .build();
             summary.addChange(described);

@@ -48,8 +48,11 @@ public final class Folder {
     /** How many of the shard's gaps this folder includes. */
     int gapCount;
 
-    /** It was created or got a new UIDVALIDITY after a gap, so clients may know its id from a lost folder or other UIDs. */
+    /** It was created or got a new UIDVALIDITY after a gap, or was imported without {@code idSalt}, so clients may know its id from a lost folder or other UIDs. */
     boolean isIdAmbiguous;
+
+    /** A copy of the head's value. It is not stored in the folder's row. */
+    int idSalt;
 
     /** One range for each gap that kept the UIDVALIDITY, since a client can stay offline across several. */
     private List<SkippedModseqs> skippedModseqs = List.of();
@@ -147,6 +150,10 @@ public final class Folder {
 
     public boolean isIdAmbiguous() {
         return isIdAmbiguous;
+    }
+
+    public int getIdSalt() {
+        return idSalt;
     }
 
     /** Returns the next UID for a message that does not keep an imported one. */

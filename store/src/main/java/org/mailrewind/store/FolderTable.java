@@ -107,6 +107,7 @@ public final class FolderTable {
                 folders.put(id, Folder.decode(id, cursor.getValue()).applyGaps(gaps, head));
             }
         }
+        folders.values().forEach(folder -> folder.idSalt = head.idSalt);
         folders.putAll(foldersById);
         return List.copyOf(folders.values());
     }
@@ -360,6 +361,7 @@ public final class FolderTable {
     }
 
     private Folder cache(Folder folder) {
+        folder.idSalt = head.idSalt;
         foldersById.put(folder.id, folder);
         foldersByName.put(folder.name, folder);
         return folder;

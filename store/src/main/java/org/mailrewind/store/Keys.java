@@ -15,6 +15,7 @@ final class Keys {
     static final char DELIVERY_COUNT = 'd'; // bucket start, filter version, folder name
     static final char FILTER = 'f'; // version
     // kv.BodySegmentTable defines the tags 'g' and 'h'.
+    static final char ID_SALT = 'i'; // last position
     static final char NOTICE_WORDING = 'n'; // undo, domain or nothing
     static final char OPERATION = 'o'; // operation id
     static final char PIN = 'p'; // undo

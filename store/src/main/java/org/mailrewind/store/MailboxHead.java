@@ -45,7 +45,7 @@ final class MailboxHead {
     /** No entry of the layout index has a higher position. */
     long lastLayoutPosition;
 
-    /** How many of the shard's gaps this head includes. This and the next fields are stored only if it is positive. */
+    /** How many of the shard's gaps this head includes. This and the next fields are stored only if it or {@code idSalt} is positive. */
     int gapCount;
 
     /** How many gaps preceded the mailbox's creation. */
@@ -53,6 +53,9 @@ final class MailboxHead {
 
     /** The UIDVALIDITY that the last renewal gave to the first folder id, or zero. Each further id got one more. */
     long renewedUidValidity;
+
+    /** The shard's id salt when the mailbox was created. Stored only if it is positive. */
+    int idSalt;
 
     static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
@@ -84,6 +87,7 @@ final class MailboxHead {
             head.creationGapCount = in.readInt();
             head.renewedUidValidity = in.readVarint();
         }
+        head.idSalt = in.hasRemaining() ? in.readInt() : 0;
         return head;
     }
 
@@ -108,8 +112,11 @@ final class MailboxHead {
         if (writeCount != 0) {
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
-        if (gapCount != 0) {
+        if (gapCount != 0 || idSalt != 0) {
             out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
+        }
+        if (idSalt != 0) {
+            out.putVarint(idSalt);
         }
         return out.build();
     }

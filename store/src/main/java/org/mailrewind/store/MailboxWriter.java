@@ -275,10 +275,11 @@ public final class MailboxWriter extends StoredMailbox {
         boolean mayReuseUids = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
                 && (folders.mayHaveHadFolder(folder.name) || folder.hasSkippedUids() || mayHaveLostFolders());
         if (uidValidity != 0 && folder.lastChangePosition == 0 && folder.lastStage == null && !mayReuseUids) {
-            folder.uidValidity = uidValidity;
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
                 folder.reservedUidNext = Math.max(folder.reservedUidNext, reservedUidNext);
+                folder.isIdAmbiguous |= head.idSalt == 0 && folder.uidValidity != uidValidity;
             }
+            folder.uidValidity = uidValidity;
             if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
                 // Clients keep the source's MODSEQs with its UIDVALIDITY. The time in microseconds exceeds a counter of
                 // changes, even one that began at an earlier import.

@@ -17,13 +17,16 @@ public final class NoticeRecords {
 
     /** An email that has been reclaimed gets an empty description. {@code onDescription} can account for memory. */
     public static NoticePage read(
-            EmailTable emails,
+            StoredMailbox mailbox,
             List<ChangeRecord> changes,
             List<FolderRecord> folders,
             Consumer<EmailDescription> onDescription) {
+        EmailTable emails = mailbox.getEmails();
         NoticePage.Builder records = NoticePage.newBuilder().addAllFolders(folders);
         for (ChangeRecord change : changes) {
-            NoticeChange.Builder record = NoticeChange.newBuilder().setChange(change);
+            NoticeChange.Builder record = NoticeChange.newBuilder()
+                    .setChange(change)
+                    .setEmailIdSalt(mailbox.getShard().getEmailIdSalt(change.getEmailId()));
             EmailId id = new EmailId(change.getEmailId());
             StoredEmail email = emails.find(id);
             if (email != null) {

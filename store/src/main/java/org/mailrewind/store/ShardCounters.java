@@ -42,6 +42,11 @@ final class ShardCounters {
     /** The shard's position when it reached {@code RELEASE_0_3}. Stored from that level on. */
     long lastPositionBelowLevel3;
 
+    /** The salt of the positions above {@code idSaltStartPosition}. Both are stored from {@code RELEASE_0_3} on. */
+    int idSalt;
+
+    long idSaltStartPosition;
+
     /** Oldest first, and immutable. This and the next field are stored only if there is a gap. */
     List<HistoryGap> gaps = List.of();
 
@@ -80,6 +85,8 @@ final class ShardCounters {
         }
         if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
             counters.lastPositionBelowLevel3 = in.readVarint();
+            counters.idSalt = in.readInt();
+            counters.idSaltStartPosition = in.readVarint();
         }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
@@ -111,7 +118,7 @@ final class ShardCounters {
             out.putVarint(lastUntrackedArrival.position()).putVarint(lastUntrackedArrival.timeMs());
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            out.putVarint(lastPositionBelowLevel3);
+            out.putVarint(lastPositionBelowLevel3).putVarint(idSalt).putVarint(idSaltStartPosition);
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticeRoot;
@@ -38,6 +39,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public record StoredFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {}
 
     final Rows rows;
+    private volatile SaltRange cachedSaltRange = SaltRange.EMPTY;
 
     ShardReader(Rows rows) {
         this.rows = rows;
@@ -58,6 +60,22 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** Returns the position of the shard's last verb, or zero. */
     public long getPosition() {
         return getCounters().position;
+    }
+
+    /** Returns the argument of {@link EmailId#formatWithSalt}, also for an email that has been reclaimed. */
+    public int getEmailIdSalt(long emailId) {
+        if (emailId <= getLastPositionBelowLevel3()) {
+            return 0;
+        }
+        if (emailId > getCounters().idSaltStartPosition) {
+            return getCounters().idSalt;
+        }
+        SaltRange range = cachedSaltRange;
+        if (!range.containsPosition(emailId)) {
+            range = SaltRange.readRange(rows, emailId);
+            cachedSaltRange = range;
+        }
+        return range.salt();
     }
 
     /** Returns the points at which the shard may have lost entries, oldest first. */

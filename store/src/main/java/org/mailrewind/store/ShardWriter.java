@@ -67,6 +67,18 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters.featureLevel = counters.featureLevel.max(level);
     }
 
+    /** Sets the id salt of the emails and mailboxes that the following commands create, unless {@code idSalt} is zero. */
+    public void setIdSalt(int idSalt) {
+        if (idSalt == 0 || idSalt == counters.idSalt) {
+            return;
+        }
+        if (counters.idSalt != 0 && counters.position > counters.idSaltStartPosition) {
+            new SaltRange(counters.idSaltStartPosition, counters.position, counters.idSalt).writeRow(buffer);
+        }
+        counters.idSalt = idSalt;
+        counters.idSaltStartPosition = counters.position;
+    }
+
     /** Sets the time of the commands that follow, unless the shard has seen a later one. */
     public void advanceTime(long timeMs) {
         entryTimeMs = timeMs;
@@ -244,6 +256,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
             head.revokeLogins(getFeatureLevel());
         }
         head.quotaBytes = quotaBytes;
+        head.idSalt = counters.idSalt;
         head.gapCount = counters.gaps.size();
         head.creationGapCount = head.gapCount;
         head.folderCount = FolderNames.PERMANENT.size();

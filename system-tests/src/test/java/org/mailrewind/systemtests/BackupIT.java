@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
 import org.mailrewind.cli.migration.MboxReader;
 import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.server.config.ClientConfiguration;
 import org.mailrewind.server.config.ConfigurationReader;
 import org.mailrewind.systemtests.fixture.TestCluster;
@@ -588,6 +590,61 @@ class BackupIT {
                 .hasSize(3)
                 .filteredOn(uid -> uid <= 1 << 20)
                 .containsExactly(1L);
+    }
+
+    @Test
+    void restoreIntoANewClusterReusesNoObjectId() throws Exception {
+        String mailbox = "ann@example.com";
+        writeSourceFile("cur/1", createEmail("first"));
+        List<String> objectIds = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            try (TestCluster cluster = TestCluster.start("--storage-nodes", "1", "--frontends", "1", "--shards", "1")) {
+                cluster.run(
+                        "mailbox",
+                        "create",
+                        "--passwd-file",
+                        cluster.writeFile(mailbox + ":{PLAIN}" + TestCluster.PASSWORD));
+                cluster.run("mailbox", "import", mailbox, "--maildir", backup.toString());
+                try (Transcript session = cluster.openImap(mailbox)) {
+                    objectIds.add(findObjectId("MAILBOXID", session.runImap("SELECT INBOX")));
+                    objectIds.add(findObjectId("EMAILID", session.runImap("FETCH 1 EMAILID")));
+                }
+            }
+        }
+        assertThat(objectIds).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void everyInterfaceShowsTheSameObjectIds() throws Exception {
+        CLUSTER.runUndo(misfileDeliveries(), "keep;");
+        String mailboxId = findObjectId("MAILBOXID", imap.runImap("SELECT INBOX"));
+        String emailId = findObjectId("EMAILID", imap.runImap("FETCH 1 EMAILID"));
+
+        assertThat(imap.runImap("LIST \"\" * RETURN (STATUS (MAILBOXID))").toString())
+                .contains("(" + mailboxId + ")");
+        assertThat(imap.runImap("SEARCH EMAILID " + emailId)).contains("* SEARCH 1");
+        assertThat(List.of(
+                        imap.runImap("FETCH 2 BINARY.PEEK[2]").toString(),
+                        directClient
+                                .get(Resource.of("mailboxes", address, "history"))
+                                .toString(),
+                        directClient
+                                .get(Resource.of("mailboxes", address, "messages")
+                                        .with("folder", "INBOX"))
+                                .toString()))
+                .allMatch(text -> text.contains('"' + emailId + '"'));
+        String foreignId = EmailId.parse(emailId).formatWithSalt(EmailId.parseSalt(emailId) + 1);
+        assertThatThrownBy(() -> directClient.download(Resource.of("mailboxes", address, "emails", foreignId)))
+                .hasMessageContaining(foreignId + " does not exist");
+    }
+
+    private static String findObjectId(String item, List<String> lines) {
+        return Pattern.compile(item + " \\((\\w+)\\)")
+                .matcher(lines.toString())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.FolderStatus;
@@ -44,7 +46,7 @@ final class MailJson {
     static ObjectNode describeMessage(MessageInfo message) {
         return Json.createObject()
                 .put("uid", Integer.toUnsignedLong(message.getUid()))
-                .put("email_id", formatEmailId(message.getEmailId()))
+                .put("email_id", formatEmailId(message.getEmailId(), message.getEmailIdSalt()))
                 .put("internal_date", Names.formatTime(message.getInternalDateMs()))
                 .put("zone_minutes", message.getZoneMinutes())
                 .put("size_bytes", message.getSizeBytes())
@@ -53,7 +55,7 @@ final class MailJson {
 
     static ObjectNode describeEmail(MessageInfo message) {
         return Json.createObject()
-                .put("email_id", formatEmailId(message.getEmailId()))
+                .put("email_id", formatEmailId(message.getEmailId(), message.getEmailIdSalt()))
                 .put("content", message.getContent().toByteArray());
     }
 
@@ -65,13 +67,13 @@ final class MailJson {
                 .put("client_address", Json.toNullIfEmpty(entry.getClientAddress()))
                 .put("operation_id", entry.getOperationId() == 0 ? null : Names.formatOperation(entry.getOperationId()))
                 .put("description", entry.getDescription())
-                .set("email_ids", Json.toArray(entry.getEmailIdsList(), MailJson::formatEmailId));
+                .set("email_ids", Json.toArray(formatEmailIds(entry)));
     }
 
     static ObjectNode describeTrace(MessageTrace trace) {
         ObjectNode json = Json.createObject()
                 .put("mailbox", trace.getKey().getAddress())
-                .put("email_id", formatEmailId(trace.getEmailId()))
+                .put("email_id", formatEmailId(trace.getEmailId(), trace.getEmailIdSalt()))
                 .put("time", Names.formatTime(trace.getKey().getTimeMs()))
                 .put("sender", trace.getEnvelope().getSender())
                 .put("from", trace.getFrom())
@@ -103,7 +105,7 @@ final class MailJson {
 
     private static ObjectNode describeTimelineMessage(TimelineMessage message) {
         return Json.createObject()
-                .put("email_id", formatEmailId(message.getEmailId()))
+                .put("email_id", formatEmailId(message.getEmailId(), message.getEmailIdSalt()))
                 .put("subject", message.getSubject())
                 .set("flags", Json.toArray(message.getFlagsList()));
     }
@@ -114,7 +116,15 @@ final class MailJson {
                 .set("flags", Json.toArray(Flags.toNames(target.getFlags())));
     }
 
-    static String formatEmailId(long value) {
-        return new EmailId(value).toString();
+    private static List<String> formatEmailIds(HistoryEntry entry) {
+        return IntStream.range(0, entry.getEmailIdsCount())
+                .mapToObj(index -> formatEmailId(
+                        entry.getEmailIds(index),
+                        index < entry.getEmailIdSaltsCount() ? entry.getEmailIdSalts(index) : 0))
+                .toList();
+    }
+
+    static String formatEmailId(long value, int salt) {
+        return new EmailId(value).formatWithSalt(salt);
     }
 }

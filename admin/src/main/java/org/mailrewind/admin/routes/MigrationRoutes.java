@@ -222,7 +222,11 @@ public final class MigrationRoutes {
         if (message.getContent().size() == message.getSizeBytes()) {
             digest.update(message.getContent().asReadOnlyByteBuffer());
         } else {
-            readChunks(address, message.getEmailId(), chunk -> digest.update(chunk.asReadOnlyByteBuffer()));
+            readChunks(
+                    address,
+                    message.getEmailId(),
+                    message.getEmailIdSalt(),
+                    chunk -> digest.update(chunk.asReadOnlyByteBuffer()));
         }
         return HexFormat.of().formatHex(digest.digest());
     }
@@ -282,10 +286,11 @@ public final class MigrationRoutes {
 
     private Response readEmail(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(backend, request);
-        long emailId = EmailId.parse(request.getPathParameter("email_id")).value();
+        String text = request.getPathParameter("email_id");
+        long emailId = EmailId.parse(text).value();
         recordOncePerHour(request, "mailbox export", address);
         List<ByteString> chunks = new ArrayList<>();
-        readChunks(address, emailId, chunk -> {
+        readChunks(address, emailId, EmailId.parseSalt(text), chunk -> {
             // The channel copies the response once.
             request.reserveMemory(2L * chunk.size());
             chunks.add(chunk);
@@ -293,8 +298,11 @@ public final class MigrationRoutes {
         return new Response(200, "message/rfc822", ByteString.copyFrom(chunks));
     }
 
-    private void readChunks(String address, long emailId, Consumer<ByteString> consumer) {
-        ReadEmail.Builder read = ReadEmail.newBuilder().setEmailId(emailId).setLength(EmailUploader.CHUNK_SIZE_BYTES);
+    private void readChunks(String address, long emailId, int salt, Consumer<ByteString> consumer) {
+        ReadEmail.Builder read = ReadEmail.newBuilder()
+                .setEmailId(emailId)
+                .setEmailIdSalt(salt)
+                .setLength(EmailUploader.CHUNK_SIZE_BYTES);
         ByteString chunk;
         do {
             chunk = backend.callMailbox(address, MailboxRequest.newBuilder().setReadEmail(read))

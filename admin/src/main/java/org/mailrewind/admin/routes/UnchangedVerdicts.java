@@ -52,7 +52,7 @@ final class UnchangedVerdicts {
     static ObjectNode describeEmail(UnchangedDelivery email) {
         return Json.createObject()
                 .put("mailbox", email.getAddress())
-                .put("email_id", MailJson.formatEmailId(email.getEmailId()))
+                .put("email_id", MailJson.formatEmailId(email.getEmailId(), email.getEmailIdSalt()))
                 .put("subject", email.getSubject())
                 .put("old_folder", Json.toNullIfEmpty(email.getOldFolder()))
                 .put("new_folder", Json.toNullIfEmpty(email.getNewFolder()))

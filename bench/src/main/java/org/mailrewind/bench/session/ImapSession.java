@@ -28,7 +28,7 @@ public final class ImapSession implements MailboxSession {
     private static final Duration MAX_BODY_FETCH_AGE = Duration.ofMinutes(1);
 
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
-    private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)\\)");
+    private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)[_)]");
     private static final Pattern NEW_UID = Pattern.compile("\\[(?:COPYUID \\d+|APPENDUID) \\d+ (\\d+)]");
     private static final Pattern LISTED_NAME = Pattern.compile("\\* (?:LIST|LSUB) \\(.*?\\) \\S+ \"?(.*?)\"?");
     private static final Pattern INDEX_FIELD = Pattern.compile("^" + Email.INDEX_FIELD + ": (\\d+)", Pattern.MULTILINE);
@@ -240,7 +240,7 @@ public final class ImapSession implements MailboxSession {
                 text.contains(NOTICE_KEYWORD));
     }
 
-    /** The verb API's email id is the last 64 bits of the EMAILID. */
+    /** The verb API's email id is the last 64 bits of the EMAILID without its salt. */
     private static long parseEmailId(String hexDigits) {
         return Long.parseUnsignedLong(hexDigits, Math.max(0, hexDigits.length() - 16), hexDigits.length(), 16);
     }

@@ -71,9 +71,7 @@ public enum Attribute implements FetchItem {
             case INTERNALDATE -> writer.writeString(ImapDates.formatDateTime(ImapDates.getInternalDate(message)));
             case RFC822_SIZE -> writer.write(message.getSizeBytes());
             case EMAILID ->
-                writer.write("(")
-                        .write(ObjectIds.formatEmailId(message.getEmailId()))
-                        .write(")");
+                writer.write("(").write(ObjectIds.formatEmailId(message)).write(")");
             case THREADID -> writer.write("NIL");
             case ENVELOPE -> EnvelopeWriter.write(writer, email.getHeaders(), email::yieldIfDue);
             case BODY, BODYSTRUCTURE ->

@@ -186,8 +186,7 @@ public final class SearchKeyParser {
     }
 
     private static SearchKey matchEmailId(String emailId) {
-        return matchMetadata(
-                message -> ObjectIds.formatEmailId(message.getEmailId()).equals(emailId));
+        return matchMetadata(message -> ObjectIds.formatEmailId(message).equals(emailId));
     }
 
     private static SearchKey matchMetadata(Predicate<MessageInfo> predicate) {

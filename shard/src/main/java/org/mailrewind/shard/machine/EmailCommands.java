@@ -128,7 +128,10 @@ public final class EmailCommands {
             }
         }
         return MailboxResponse.newBuilder()
-                .setDelivered(Delivered.newBuilder().setEmailId(emailId.value()).setDuplicate(duplicate))
+                .setDelivered(Delivered.newBuilder()
+                        .setEmailId(emailId.value())
+                        .setEmailIdSalt(shard.getEmailIdSalt(emailId.value()))
+                        .setDuplicate(duplicate))
                 .build();
     }
 
@@ -177,7 +180,10 @@ public final class EmailCommands {
                     .recordCompletion(request.getEmailId());
         } else if (!new DuplicateDetector(log, request.getFingerprint(), request.getIdentity())
                 .claimAnonymousEmail(request.getEmailId())) {
-            response.getDeliveredBuilder().setEmailId(request.getEmailId()).setDuplicate(true);
+            response.getDeliveredBuilder()
+                    .setEmailId(request.getEmailId())
+                    .setEmailIdSalt(shard.getEmailIdSalt(request.getEmailId()))
+                    .setDuplicate(true);
         }
         return response.build();
     }

@@ -126,7 +126,7 @@ public final class FollowUps {
                     .filter(change ->
                             !omitsReclaimed || mailbox.getEmails().find(new EmailId(change.getEmailId())) != null)
                     .toList();
-            NoticePage records = NoticeRecords.read(mailbox.getEmails(), changes, List.of(), _ -> {});
+            NoticePage records = NoticeRecords.read(mailbox, changes, List.of(), _ -> {});
             NoticeRoot root = NoticeSummary.of(records)
                     .buildRoot(NoticeRoot.newBuilder()
                             .setUndo(undo)

@@ -15,6 +15,7 @@ public final class Responses {
                 .setName(folder.getName())
                 .setUidValidity((int) folder.getUidValidity())
                 .setIsIdAmbiguous(folder.isIdAmbiguous())
+                .setIdSalt(folder.getIdSalt())
                 .setUidNext((int) folder.getUidNext())
                 .setHighestModseq(folder.getHighestModseq())
                 .setMessageCount(folder.getMessageCount())

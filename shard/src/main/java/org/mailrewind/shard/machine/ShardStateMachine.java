@@ -154,6 +154,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     private List<Object> applyEntry(long index, Entry entry, boolean isProposer) {
         shard.advanceTime(entry.getTimeMs());
+        shard.setIdSalt(entry.getIdSalt());
         List<Object> results = new ArrayList<>(entry.getCommandsCount());
         DigestRange digestRange = null;
         int appliedCommandCount = index == shard.getAppliedIndex() + 1 ? shard.getPartialCommandCount() : 0;

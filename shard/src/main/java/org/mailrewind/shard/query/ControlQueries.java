@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.ListAccounts;
 import org.mailrewind.client.proto.Retention;
 import org.mailrewind.client.proto.TestFilter;
@@ -119,7 +120,11 @@ public final class ControlQueries {
                 address,
                 page,
                 (_, mailbox, offset) -> scan.visitHistory(mailbox, offset, record -> {
-                    response.addHistory(HistoryEntries.toEntry(record, mailbox.getHistory()));
+                    HistoryEntry entry = HistoryEntries.toEntry(record, mailbox.getHistory());
+                    response.addHistory(entry.toBuilder()
+                            .addAllEmailIdSalts(entry.getEmailIdsList().stream()
+                                    .map(mailbox.getShard()::getEmailIdSalt)
+                                    .toList()));
                     scan.charge(HISTORY_ENTRY_COST_ROWS + record.getImagesCount());
                 }));
         return response.setNextPage(nextPage).build();

@@ -100,6 +100,8 @@ public final class FetchPage {
         for (StoredMessage message : messages) {
             MessageInfo.Builder info = Responses.toInfo(message)
                     .setEmailId(message.emailId().value())
+                    .setEmailIdSalt(
+                            mailbox.getShard().getEmailIdSalt(message.emailId().value()))
                     .setInternalDateMs(message.internalDateMs())
                     .setZoneMinutes(message.zoneMinutes())
                     .setSizeBytes(message.sizeBytes())

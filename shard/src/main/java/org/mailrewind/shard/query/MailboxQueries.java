@@ -169,8 +169,10 @@ public final class MailboxQueries {
     private static ByteString readEmail(StoredMailbox mailbox, ReadEmail request) {
         EmailId id = new EmailId(request.getEmailId());
         StoredEmail email = mailbox.getEmails().find(id);
-        if (email == null) {
-            throw new RefusedException(FailureCode.FAILURE_CODE_NO_SUCH_EMAIL, "the email " + id + " does not exist");
+        int salt = request.getEmailIdSalt();
+        if (email == null || (salt != 0 && salt != mailbox.getShard().getEmailIdSalt(id.value()))) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_EMAIL, "the email " + id.formatWithSalt(salt) + " does not exist");
         }
         long start = Math.min(Integer.toUnsignedLong(request.getOffset()), email.sizeBytes());
         long length = Math.min(Integer.toUnsignedLong(request.getLength()), MAX_CONTENT_BYTES);

@@ -118,6 +118,7 @@ final class TraceQuery {
         email.traces.add(MessageTrace.newBuilder()
                 .setKey(key)
                 .setEmailId(id.value())
+                .setEmailIdSalt(mailbox.getShard().getEmailIdSalt(id.value()))
                 .setEnvelope(deliver.getEnvelope())
                 .setMessageId(truncateField(header.findMessageId()))
                 .setSubject(truncateField(header.findText("Subject")))
@@ -194,7 +195,9 @@ final class TraceQuery {
                     .clearEmailIds()
                     .build();
         }
-        HistoryEntry.Builder event = lastEvent.toBuilder().addEmailIds(emailId);
+        HistoryEntry.Builder event = lastEvent.toBuilder()
+                .addEmailIds(emailId)
+                .addEmailIdSalts(mailbox.getShard().getEmailIdSalt(emailId));
         if (changes != null) {
             event.setDescription(
                     changes.describeChanges(record.getVerb().getCutover().getUndo()));

@@ -53,6 +53,7 @@ final class TestShard implements AutoCloseable {
     final List<Entry> log = new ArrayList<>();
     long timeMs = START_TIME_MS;
     FeatureLevel featureLevel = FeatureLevel.LATEST;
+    int idSalt;
     boolean keepsLog = true;
     ShardStateMachine.UndoApplier undoApplier = (_, transaction) -> this.undoCommand.apply(transaction);
     ShardStateMachine.Listener listener = (_, _) -> {};
@@ -98,6 +99,7 @@ final class TestShard implements AutoCloseable {
     List<Object> applyAll(List<Command> commands) {
         Entry entry = Entry.newBuilder()
                 .setFeatureLevel(featureLevel.getNumber())
+                .setIdSalt(idSalt)
                 .setTimeMs(timeMs)
                 .addAllCommands(commands)
                 .build();

@@ -1,6 +1,7 @@
 package org.mailrewind.store.notice;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -24,7 +25,7 @@ final class NoticeJson {
     static void writeChanges(NoticePage page, NoticeOutput output) {
         for (int index = 0; index < page.getChangesCount(); index++) {
             NoticeChange change = page.getChanges(index);
-            writeChange(change.getChange(), change.getEmail(), output.appendAscii(index == 0 ? "" : ","));
+            writeChange(change, output.appendAscii(index == 0 ? "" : ","));
         }
     }
 
@@ -37,10 +38,13 @@ final class NoticeJson {
         }
     }
 
-    private static void writeChange(ChangeRecord change, EmailDescription email, NoticeOutput output) {
+    private static void writeChange(NoticeChange record, NoticeOutput output) {
+        ChangeRecord change = record.getChange();
+        EmailDescription email = record.getEmail();
         MessageImage before = change.getKind() == ChangeKind.CHANGE_KIND_RESTORED ? null : change.getBefore();
         MessageImage after = change.hasAfter() ? change.getAfter() : null;
-        output.appendAscii("{\"email_id\":\"M").appendAscii(Long.toHexString(change.getEmailId()));
+        output.appendAscii("{\"email_id\":\"")
+                .appendAscii(new EmailId(change.getEmailId()).formatWithSalt(record.getEmailIdSalt()));
         output.appendAscii("\",\"subject\":").appendJsonString(email.getSubject());
         output.appendAscii(",\"sender\":").appendJsonString(email.getSender());
         NoticeDates.writeRfc3339(email.getDateSeconds(), output.appendAscii(",\"date\":\""));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
@@ -99,7 +100,7 @@ final class CycleModel {
         String description = entry.required("description").asText();
         List<MessageKey> keys = entry.required("email_ids")
                 .valueStream()
-                .map(id -> new MessageKey(Long.parseLong(id.asText().substring(1), 16), 0))
+                .map(id -> new MessageKey(EmailId.parse(id.asText()).value(), 0))
                 .toList();
         switch (verbName) {
             case "Deliver" -> {

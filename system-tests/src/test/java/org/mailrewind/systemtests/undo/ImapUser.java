@@ -23,7 +23,7 @@ import org.mailrewind.systemtests.fixture.Transcript;
 final class ImapUser implements AutoCloseable {
     private static final Pattern FOLDER = Pattern.compile("\\* LIST \\(.*\\) \"/\" \"?([^\"]+)\"?");
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");
-    private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)\\)");
+    private static final Pattern EMAIL_ID = Pattern.compile("EMAILID \\(M(\\p{XDigit}+)[_)]");
     private static final Pattern FLAGS = Pattern.compile("FLAGS \\(([^)]*)\\)");
     private static final Pattern SUBJECT = Pattern.compile("ENVELOPE \\((?:NIL|\"[^\"]*\") \"([^\"]*)\"");
 

@@ -73,6 +73,8 @@ final class UnchangedEmails {
         return UnchangedDelivery.newBuilder()
                 .setAddress(address)
                 .setEmailId(email.emailId().value())
+                .setEmailIdSalt(
+                        mailbox.getShard().getEmailIdSalt(email.emailId().value()))
                 .setSubject(ChangesJson.truncateSubject(MailboxReplayer.readSubject(mailbox, email.emailId())))
                 .setOldFolder(email.oldFolder())
                 .setNewFolder(email.newFolder())

@@ -207,6 +207,7 @@ public final class UndoInspector {
     private TimelineMessage describeMessage(Message message) {
         TimelineMessage described = TimelineMessage.newBuilder()
                 .setEmailId(message.emailId().value())
+                .setEmailIdSalt(view.getEmailIdSalt(message.emailId().value()))
                 .setSubject(getSubject(message.emailId()))
                 .addAllFlags(Flags.toNames(message.flags()))
                 .build();
@@ -216,7 +217,7 @@ public final class UndoInspector {
 
     private void describeNotice(MailboxDiff diff, UndoMailboxView.Builder result) {
         NoticePage records = NoticeRecords.read(
-                mailbox.getEmails(),
+                mailbox,
                 diff.getChangesList(),
                 diff.getFoldersList(),
                 email -> budget.charge(estimateSizeBytes(1, email)));
