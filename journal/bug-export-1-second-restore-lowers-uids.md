@@ -7,7 +7,7 @@
 **Cause.** The fix of manual-1 skipped a random count, which avoids equal UIDs but not lower ones.
 
 **Fix.** The count is 2^20, plus 4 for each second since the time in `mailrewind-time`. A folder that used UIDs faster than that after the
-first restore can still get lower ones.
+first restore can still get lower ones. The [fix of export-9](bug-export-9-newer-backup-lowers-uids.md) has replaced this one and its Java test.
 
 **Test.** `BackupIT.laterRestoreSkipsMoreUids` failed without the fix.
 `operator/second_restore_lowers_uids` passes.

@@ -14,6 +14,8 @@ final class MailboxHead {
     static final int STAGE_PUBLISHED = 2;
     static final int STAGE_DISCARDED = 3;
 
+    private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
+
     long version;
     long verbCount;
     long usedBytes;
@@ -138,6 +140,19 @@ final class MailboxHead {
     void revokeLogins(FeatureLevel level) {
         if (level.isAtLeast(FeatureLevel.RELEASE_0_2)) {
             revocationCount++;
+        }
+    }
+
+    /**
+     * Keeps later UIDVALIDITY values above {@code uidValidity}. If that is ahead of the clock, its source has given the next
+     * values to the folders that followed the export, so a varying number is skipped.
+     */
+    void includeImportedUidValidity(long uidValidity, long timeMs, FeatureLevel level) {
+        if (uidValidity > lastUidValidity) {
+            lastUidValidity = uidValidity;
+            if (uidValidity > timeMs / 1000 && level.isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                lastUidValidity += MIN_SKIPPED_UID_VALIDITY_COUNT + timeMs % MIN_SKIPPED_UID_VALIDITY_COUNT;
+            }
         }
     }
 

@@ -287,7 +287,8 @@ public final class MailboxWriter extends StoredMailbox {
                         Math.max(folder.highestModseq, TimeUnit.MILLISECONDS.toMicros(shard.getTimeMs()));
             }
             // A value near the 32-bit limit would leave none for later folders.
-            head.lastUidValidity = Math.max(head.lastUidValidity, Math.min(uidValidity, 4_000_000_000L));
+            head.includeImportedUidValidity(
+                    Math.min(uidValidity, 4_000_000_000L), shard.getTimeMs(), shard.getFeatureLevel());
         }
         if (uidNext != 0) {
             folder.uidNext = Math.max(folder.getNextUnreservedUid(), uidNext);

@@ -19,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -701,16 +702,82 @@ class BackupIT {
     }
 
     @Test
-    void laterRestoreSkipsMoreUids() throws Exception {
+    void laterRestoreGivesHigherUidsWhicheverBackupItUses(@TempDir Path olderBackup) throws Exception {
+        append("INBOX", createEmail("exported"));
+        new MaildirExporter(directClient, address, createProgressBar()).exportMailbox(olderBackup);
+        // The largest skip of a recovery.
+        long skippedUidNext = 1 << 21;
+        directClient.post(
+                Resource.of("mailboxes", address, "folders"),
+                Json.createObject().put("name", "INBOX").put("uid_next", skippedUidNext));
         exportMailbox();
-        long ageSeconds = 10_000_000;
-        writeSourceFile("mailrewind-time", Long.toString(System.currentTimeMillis() / 1000 - ageSeconds));
-        String restoredAddress = CLUSTER.takeUnusedMailbox();
+        List<Long> uids = new ArrayList<>(List.of(skippedUidNext));
 
-        importBackup(restoredAddress);
-        uploadEmail(restoredAddress, "INBOX", "new");
+        for (Path directory : List.of(olderBackup, backup, olderBackup)) {
+            String copy = CLUSTER.takeUnusedMailbox();
+            new Importer(directClient, copy, createProgressBar()).importFolders(MaildirReader.readFolders(directory));
+            uploadEmail(copy, "INBOX", "new");
+            assertThat(listMessages(copy)).startsWith(listMessages(address).getFirst());
+            uids.add(listMessages(copy).getLast().uid());
+            waitForNextSecond();
+        }
 
-        assertThat(listMessages(restoredAddress).getFirst().uid()).isGreaterThan(ageSeconds);
+        assertThat(uids).isSorted().doesNotHaveDuplicates();
+    }
+
+    private void waitForNextSecond() throws Exception {
+        long startSeconds = fetchClusterSeconds();
+        TestCluster.waitUntil("the cluster's next second", () -> fetchClusterSeconds() > startSeconds);
+    }
+
+    private long fetchClusterSeconds() throws Exception {
+        return Instant.parse(
+                        directClient.get(Resource.of("cluster")).path("time").asText())
+                .getEpochSecond();
+    }
+
+    @Test
+    void backupOfARecentRestoreGetsANewUidValidityExceptInItsOwnMailbox(@TempDir Path laterBackup) throws Exception {
+        directClient.post(
+                Resource.of("mailboxes", address, "folders"),
+                Json.createObject().put("name", "INBOX").put("uid_validity", 77));
+        append("INBOX", createEmail("exported"));
+        exportMailbox();
+        address = CLUSTER.takeUnusedMailbox();
+        importBackup(address);
+        backup = laterBackup;
+        exportMailbox();
+        String copy = CLUSTER.takeUnusedMailbox();
+
+        assertThat(importBackup(address).path("warnings")).isEmpty();
+        assertThat(importBackup(copy).path("warnings").toString()).contains("INBOX may have used");
+
+        assertThat(listMessages(address)).extracting(Message::uidValidity).containsExactly(77L);
+        assertThat(listMessages(copy)).extracting(Message::uidValidity).doesNotContain(77L);
+        assertThat(describeMessages(copy)).isEqualTo(describeMessages(address));
+    }
+
+    @Test
+    void restoreSkipsTheUidValiditiesThatFollowedTheExport() throws Exception {
+        directClient.post(
+                Resource.of("mailboxes", address, "folders"),
+                Json.createObject().put("name", "INBOX").put("uid_validity", 3_000_000_000L));
+        runImap("CREATE Work");
+        exportMailbox();
+        String copy = CLUSTER.takeUnusedMailbox();
+        importBackup(copy);
+        List<Long> uidValidities = new ArrayList<>();
+
+        for (String mailbox : List.of(address, copy)) {
+            uidValidities.add(directClient
+                    .post(
+                            Resource.of("mailboxes", mailbox, "folders"),
+                            Json.createObject().put("name", "Later"))
+                    .path("uid_validity")
+                    .asLong());
+        }
+
+        assertThat(uidValidities).doesNotHaveDuplicates();
     }
 
     @Test
@@ -1051,6 +1118,7 @@ class BackupIT {
         exportMailbox();
         checkBackupIsExact();
 
+        List<Message> exportedMessages = listMessages(address);
         List<String> expected = describeMessages(address);
         runImap("SELECT INBOX", "CREATE Lost");
         for (String folder : folders) {
@@ -1065,6 +1133,29 @@ class BackupIT {
         assertThat(importBackup(address).path("failures")).isEmpty();
         assertThat(describeMessages(address)).containsExactlyInAnyOrderElementsOf(expected);
         append(folders.getLast(), createEmail("after the restoration"));
+        checkUidsAreUnique(contentsByUid);
+
+        List<String> exportedFolders = List.copyOf(folders);
+        for (int round = 0; round < 2; round++) {
+            for (int step = 0; step < 4; step++) {
+                changeMailbox(random, folders, stepCount.incrementAndGet());
+                checkUidsAreUnique(contentsByUid);
+            }
+            // A restore skips 4 UIDs for each second since an earlier one.
+            waitForNextSecond();
+            imap.close();
+            address = CLUSTER.takeUnusedMailbox();
+            imap = CLUSTER.openImap(address);
+            uploadCount.set(-random.nextInt(5));
+            assertThatThrownBy(() -> importBackup(address)).hasMessageContaining("500");
+            assertThat(importBackup(address).path("failures")).isEmpty();
+            assertThat(listMessages(address)).containsExactlyInAnyOrderElementsOf(exportedMessages);
+            folders.clear();
+            folders.addAll(exportedFolders);
+        }
+        for (String folder : folders) {
+            append(folder, createEmail("after the last restoration"));
+        }
         checkUidsAreUnique(contentsByUid);
     }
 

@@ -35,9 +35,12 @@ public final class Importer {
     private static final String CONFLICT_CODE = "conflict";
     private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", CONFLICT_CODE);
 
-    /** More UIDs than a folder uses between its export and the loss of its cluster. */
-    private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
+    /** More UIDs than a folder uses between its export and the loss of its cluster, with the skips of three recoveries. */
+    private static final long MIN_SKIPPED_UID_COUNT = 1 << 23;
 
+    // These three order the restores of all releases, so they never change.
+    private static final Instant RESTORE_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+    private static final long RESTORED_UID_NEXT_AT_EPOCH = 1 << 26;
     private static final long SKIPPED_UIDS_PER_SECOND = 4;
 
     private enum Outcome {
@@ -80,6 +83,7 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
+        long restoredUidNext = folders.stream().anyMatch(SourceFolder::isExport) ? fetchRestoredUidNext() : 0;
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -98,7 +102,7 @@ public final class Importer {
                         folder,
                         messages,
                         selectUidValidity(folder, renamedFolders),
-                        chooseReservedUidNext(folder),
+                        folder.isExport() ? restoredUidNext : folder.uidNext(),
                         matches);
                 folderCount++;
             }
@@ -145,17 +149,13 @@ public final class Importer {
     }
 
     /**
-     * Returns a UID above those that the source has used. An exported folder stays in use, and so does an earlier
-     * restoration of it, so the skipped count grows with the age of the export.
+     * Returns the UIDNEXT of a restored folder. The exported folder has stayed in use, and so may an earlier restore of any
+     * of its backups, so the result depends only on the cluster's time.
      */
-    private static long chooseReservedUidNext(SourceFolder folder) {
-        Instant exportTime = folder.exportTime();
-        if (exportTime == null) {
-            return folder.uidNext();
-        }
-        long ageSeconds = Math.max(0, ChronoUnit.SECONDS.between(exportTime, Instant.now()));
-        long skippedCount = MIN_SKIPPED_UID_COUNT + ageSeconds * SKIPPED_UIDS_PER_SECOND;
-        return folder.uidNext() + Math.min(skippedCount, (FolderNames.MAX_IMPORTED_UID - folder.uidNext()) / 8);
+    private long fetchRestoredUidNext() throws IOException, InterruptedException {
+        JsonNode time = client.get(Resource.of("cluster")).path("time");
+        Instant now = time.isTextual() ? Instant.parse(time.asText()) : Instant.now();
+        return RESTORED_UID_NEXT_AT_EPOCH + SKIPPED_UIDS_PER_SECOND * ChronoUnit.SECONDS.between(RESTORE_EPOCH, now);
     }
 
     /** Returns the UIDVALIDITY to request, or 0 if the folder must not keep its UIDs. */
@@ -183,9 +183,18 @@ public final class Importer {
             long reservedUidNext,
             Matches matches)
             throws IOException, InterruptedException {
+        long minUidNext = folder.uidNext() + (folder.isExport() ? MIN_SKIPPED_UID_COUNT : 0);
+        boolean canReserveUids =
+                uidValidity != 0 && reservedUidNext >= minUidNext && reservedUidNext <= FolderNames.MAX_IMPORTED_UID;
         JsonNode created;
         try {
-            created = createFolder(folder, uidValidity, 0, uidValidity == 0 ? 0 : reservedUidNext);
+            created = canReserveUids
+                    ? createFolder(folder, uidValidity, 0, reservedUidNext)
+                    : createFolder(folder, 0, 0, 0);
+            if (!canReserveUids && created.path("uid_validity").asLong() == uidValidity) {
+                // The destination is the exported folder itself, or got the same value from the clock.
+                created = createFolder(folder, uidValidity, 0, Math.min(minUidNext, FolderNames.MAX_IMPORTED_UID));
+            }
         } catch (ApiException e) {
             recordFailure("folder " + folder.name(), e);
             return;
@@ -194,6 +203,9 @@ public final class Importer {
         if (folder.uidNext() > FolderNames.MAX_IMPORTED_UID) {
             warnings.add(folder.name() + " has UIDs above " + FolderNames.MAX_IMPORTED_UID
                     + ", which would leave too few for new mail, so it gets new UIDs and clients download it again");
+        } else if (uidValidity != 0 && !canReserveUids && !keepsUids) {
+            warnings.add(folder.name() + " may have used the UIDs that a restore gives to new mail, so it gets a new"
+                    + " UIDVALIDITY and clients download it again");
         } else if (folder.uidValidity() != 0 && !keepsUids) {
             warnings.add(folder.name() + " has held mail already, or may replace a folder that has, so it keeps its own"
                     + " UIDVALIDITY and clients download it again");

@@ -114,7 +114,6 @@ public final class MaildirExporter {
                 .map(name -> MaildirFormat.encodeFolderName(name, "\t") + "\n")
                 .collect(Collectors.joining("", MaildirFormat.SUBSCRIPTIONS_HEADER + "\n\n", ""));
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
-            writer.writeControlFile(MaildirFormat.TIME_FILE, Instant.now().getEpochSecond() + "\n");
             writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
         }
         long messageCount = foldersByDirectory.values().stream()

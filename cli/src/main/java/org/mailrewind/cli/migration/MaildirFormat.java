@@ -41,9 +41,6 @@ final class MaildirFormat {
     /** Lists the subdirectories that hold exported folders, including removed ones. */
     static final String FOLDER_LIST_FILE = "mailrewind-folders";
 
-    /** Holds the time of the last export, in seconds since 1970. */
-    static final String TIME_FILE = "mailrewind-time";
-
     /** Marks the mail that a discarded replica has kept, which has exported names but no control files. */
     static final String KEPT_MARKER_FILE = "mailrewind-kept";
 

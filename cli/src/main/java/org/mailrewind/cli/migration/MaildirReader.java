@@ -33,9 +33,6 @@ public final class MaildirReader {
 
     private static final int MAX_LISTING_COUNT = 10;
 
-    /** For an export of an earlier release. Any constant lets a later restore skip more UIDs than an earlier one. */
-    private static final Instant DEFAULT_EXPORT_TIME = Instant.parse("2026-01-01T00:00:00Z");
-
     interface Listing {
         List<SourceFolder> listFolders() throws IOException;
     }
@@ -146,22 +143,13 @@ public final class MaildirReader {
                         && Files.exists(tree.root().resolve(MaildirFormat.SUBSCRIPTIONS_FILE))
                         && Files.notExists(tree.root().resolve("dovecot-uidvalidity"));
         if (isExport || mayBeEmptyExport) {
-            Instant exportTime = readExportTime(tree.root());
-            folders.replaceAll(folder -> folder.withExportTime(exportTime));
+            folders.replaceAll(SourceFolder::markAsExport);
         }
         return folders;
     }
 
     private static boolean hasExportedFile(SourceFolder folder) {
         return folder.messages().stream().anyMatch(message -> message.exportedEmailId() != null);
-    }
-
-    private static Instant readExportTime(Path root) throws IOException {
-        return MaildirFormat.readControlFile(root.resolve(MaildirFormat.TIME_FILE)).stream()
-                .filter(line -> line.matches("\\d{1,12}"))
-                .map(line -> Instant.ofEpochSecond(Long.parseLong(line)))
-                .findFirst()
-                .orElse(DEFAULT_EXPORT_TIME);
     }
 
     private static SourceFolder createEmptyFolder(String name, Kind kind, List<String> warnings) {

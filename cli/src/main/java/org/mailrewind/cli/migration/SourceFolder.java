@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uidValidity 0 if the source has no UIDs
  * @param messages those with a UID first, in ascending order
  * @param warnings what the source has and the import does not keep, or why an {@link Kind#UNREADABLE} folder is so
- * @param exportTime null unless {@code mailbox export} wrote the source
+ * @param isExport whether {@code mailbox export} wrote the source
  */
 public record SourceFolder(
         String name,
@@ -22,7 +22,7 @@ public record SourceFolder(
         boolean subscribed,
         List<Message> messages,
         List<String> warnings,
-        @Nullable Instant exportTime) {
+        boolean isExport) {
     public SourceFolder(
             String name,
             Kind kind,
@@ -31,11 +31,11 @@ public record SourceFolder(
             boolean subscribed,
             List<Message> messages,
             List<String> warnings) {
-        this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, null);
+        this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, false);
     }
 
-    SourceFolder withExportTime(Instant time) {
-        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, time);
+    SourceFolder markAsExport() {
+        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, true);
     }
 
     /** What the source has under the folder's name. */
