@@ -5,8 +5,8 @@ package org.mailrewind.model;
  * number of the mailbox's last undo at that time. A cutover thereby expires every message's flags without writing any
  * message. The live mailbox stores them too, because a forwarded verb finds its message displaced.
  *
- * <p>From the lowest bit: two flags, 20 bits of the undo number, three flags, and the low 38 bits of the time of
- * {@link #UNDECIDED_SEEN} in milliseconds. Release 0.1.0 wrote the first two parts only.
+ * <p>From the lowest bit: two flags, 20 bits of the undo number, three flags, the low 38 bits of the time of
+ * {@link #UNDECIDED_SEEN} in milliseconds, and one flag. Release 0.1.0 wrote the first two parts only.
  */
 public final class InteractionFlags {
     /** Copied to a folder other than Junk and Trash. */
@@ -22,6 +22,9 @@ public final class InteractionFlags {
 
     /** Named alone by a verb that added \Seen. The next move, copy or deletion decides whether that was an opening. */
     static final long UNDECIDED_SEEN = 1 << 24;
+
+    /** Opened while it had a retired UID, or {@link #OPENED} when the last cutover moved it. Only forwarded verbs read this. */
+    static final long OPENED_WITH_RETIRED_UID = 1L << 63;
 
     private static final int UNDO_SHIFT = 2;
     private static final long UNDO_MASK = ((1L << 20) - 1) << UNDO_SHIFT;
@@ -39,6 +42,11 @@ public final class InteractionFlags {
     /** Returns whether the message was copied while displaced, to a folder other than Junk and Trash, since that cutover. */
     public static boolean isCopied(Message message, long lastUndo) {
         return hasAny(message, lastUndo, COPIED);
+    }
+
+    /** Returns the flags that replace {@code encoded} when the cutover of {@code undo} moves their message. */
+    public static long computeAfterMove(long encoded, long lastUndo, long undo) {
+        return (getUnexpired(encoded, lastUndo) & OPENED) == 0 ? 0 : encodeUndo(undo) | OPENED_WITH_RETIRED_UID;
     }
 
     static boolean hasAny(Message message, long lastUndo, long flags) {

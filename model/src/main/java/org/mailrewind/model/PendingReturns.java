@@ -194,7 +194,7 @@ public final class PendingReturns {
         return UndoRules.isOutsideObservedFolder(message, named)
                 && !named.getObservedFolder().equals(FolderNames.INBOX)
                 && !FolderNames.isJunkOrTrash(message.folder())
-                && !InteractionFlags.hasAny(message, lastUndo, InteractionFlags.OPENED);
+                && !InteractionFlags.hasAny(message, lastUndo, InteractionFlags.OPENED | InteractionFlags.OPENED_WITH_RETIRED_UID);
     }
 
     private static boolean isOpening(SetFlags setFlags) {

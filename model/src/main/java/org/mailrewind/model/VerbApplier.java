@@ -332,6 +332,9 @@ public final class VerbApplier {
                 message = addDeletedFlag(protection.decideOpening(message, named), named, flags);
             } else {
                 message = protection.replaceFlags(message, named, flags);
+                if (mayOpen && named.getHasRetiredUid()) {
+                    message = InteractionFlags.add(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID);
+                }
                 if (mayOpen) {
                     message = protection.recordSeenAlone(message, named, setFlags.getBodyFetched());
                 }
@@ -393,7 +396,7 @@ public final class VerbApplier {
     /** Rule 5: stores the source, and returns {@code copy} with what it inherits. */
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
-        Message result = protection.inheritFromSource(copy, source, clearRevertedForwarding(named));
+        Message result = protection.inheritFromSource(copy, source, clearRevertedForwarding(source, named));
         if (version.isAtLeast(RulesVersion.V3) && marks.returnFolders.containsKey(copy.id())) {
             marks.addCopy(copy.id(), source.id());
             if (marks.isUpgraded(source.emailId())) {
@@ -424,14 +427,15 @@ public final class VerbApplier {
             if (isDeletion) {
                 recordDeletion(message);
             }
-            protection.assignReturnFolder(message.id(), message, clearRevertedForwarding(named), destination);
+            protection.assignReturnFolder(message.id(), message, clearRevertedForwarding(message, named), destination);
             state.putMessage(moveTo(message, rules.chooseMoveDestination(message, named, destination)));
         }
     }
 
     /** Rule 4: a forwarded verb after a reverted undo sets a return folder, because a later Cutover can list it. */
-    private NamedMessage clearRevertedForwarding(NamedMessage named) {
+    private NamedMessage clearRevertedForwarding(Message message, NamedMessage named) {
         return named.getUnderVersion3() && isReverted.test(state.getLastUndo())
+                && !InteractionFlags.hasAny(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
                 ? named.toBuilder().clearForwarded().build()
                 : named;
     }
@@ -506,10 +510,19 @@ public final class VerbApplier {
                 marks.returnFolders.remove(id);
             }
         }
+        cutover.getDiff().getChangesList().forEach(change -> retainOpening(change, cutover.getUndo()));
         state.setLastUndo(cutover.getUndo());
         marks.clearAtCutover();
         if (cutover.getHasNotice()) {
             state.putMessage(createNotice(position));
+        }
+    }
+
+    /** Gives a moved message the opening that {@code change} records, if it was opened on this timeline too. */
+    private void retainOpening(ChangeRecord change, long undo) {
+        Message message = change.getAfter().getInteractionFlags() == 0 ? null : state.getMessage(new MessageId(change.getMessageId()));
+        if (message != null && InteractionFlags.hasAny(message, state.getLastUndo(), InteractionFlags.OPENED)) {
+            state.putMessage(InteractionFlags.add(message, undo, InteractionFlags.OPENED_WITH_RETIRED_UID));
         }
     }
 

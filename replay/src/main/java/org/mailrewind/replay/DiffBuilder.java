@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.InteractionFlags;
 import org.mailrewind.model.ReplayMarks;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeKind;
@@ -29,6 +30,7 @@ import org.mailrewind.replay.Layout.RepairedFolder;
 final class DiffBuilder {
     private final Divergence divergence;
     private final Layout layout;
+    private final long undo;
     private final boolean hasFilter;
     private final RulesVersion rulesVersion;
     private final ReplayMarks marks;
@@ -36,6 +38,7 @@ final class DiffBuilder {
     DiffBuilder(Divergence divergence, ReplayPlan plan, ReplayMarks marks) {
         this.divergence = divergence;
         this.layout = divergence.layout;
+        this.undo = plan.getOpenRepair().undo();
         this.hasFilter = plan.getOpenRepair().refiltersDeliveries();
         this.rulesVersion = plan.getRulesVersion();
         this.marks = marks;
@@ -170,11 +173,14 @@ final class DiffBuilder {
                 .setReason(chooseReason(message, kind))
                 .setCompensation(message.isClientObserved);
         if (message.liveFolder != null) {
-            change.setBefore(createImage(message.liveFolder.name, message.liveFlags, message.isClientObserved));
+            change.setBefore(createImage(message.liveFolder.name, message.liveFlags, message.isClientObserved, 0));
         }
         if (kind != ChangeKind.CHANGE_KIND_REMOVED) {
             String folder = Objects.requireNonNull(message.resolveRepairedFolder()).name;
-            change.setAfter(createImage(folder, message.repairedFlags, message.isClientObserved));
+            long interactionFlags = kind == ChangeKind.CHANGE_KIND_MOVED && rulesVersion.isAtLeast(RulesVersion.V3)
+                    ? InteractionFlags.computeAfterMove(message.repairedInteractionFlags, divergence.getLastUndo(), undo)
+                    : 0;
+            change.setAfter(createImage(folder, message.repairedFlags, message.isClientObserved, interactionFlags));
         }
         return change.build();
     }
@@ -188,9 +194,9 @@ final class DiffBuilder {
                 : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
     }
 
-    /** The image has no interaction flags, because the cutover expires them. */
-    private static MessageImage createImage(String folder, FlagSet flags, boolean isClientObserved) {
-        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved);
+    /** @param interactionFlags only those that the cutover does not expire */
+    private static MessageImage createImage(String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
+        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved).setInteractionFlags(interactionFlags);
         if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }

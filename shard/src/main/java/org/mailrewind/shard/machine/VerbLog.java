@@ -53,6 +53,9 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }
+            if (verb.getSetFlags().getBodyFetched() && selected.message().forwardedSinceUndo() != 0 && isAtLevel3()) {
+                named = named.toBuilder().setHasRetiredUid(true).build();
+            }
             PendingReturn entry = findPendingReturn(selected.message().id());
             if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {
                 // A forwarded transfer can give the message a return folder, on this timeline or on a later one.

@@ -82,7 +82,7 @@ class ReturnFoldersTest extends UndoFixture {
         call(Requests.move(selectAll("Junk"), TRASH));
         runUndo(createFilterRepair("keep;"));
         switch (step) {
-            case "open" -> call(createOpening());
+            case "open" -> call(createOpening(TRASH));
             case "move through INBOX" -> {
                 call(Requests.move(selectAll(TRASH), "INBOX"));
                 call(Requests.move(selectAll("INBOX"), TRASH));
@@ -141,7 +141,7 @@ class ReturnFoldersTest extends UndoFixture {
         call(Requests.move(selectAll("Junk"), TRASH));
         runUndo(createFilterRepair("keep;"));
         directive.setRewindPoint(createSnapshot());
-        call(createOpening().setClientAddress(OTHER_CLIENT));
+        call(createOpening(TRASH).setClientAddress(OTHER_CLIENT));
         if (isRemovedBeforeCancellation) {
             emptyFolder(TRASH);
         }
@@ -364,6 +364,56 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    /** The larger count needs a staged cutover. */
+    @ParameterizedTest
+    @CsvSource({"Junk,0", "Junk,20", "INBOX,0"})
+    void forwardedMoveGivesNoPendingReturnToOpenedMail(String openingFolder, int otherEmailCount) {
+        for (int index = 0; index < otherEmailCount; index++) {
+            deliverEmail("other " + index);
+        }
+        if (openingFolder.equals("Junk")) {
+            call(createOpening("Junk"));
+        }
+        runUndo(createFilterRepair("keep;"));
+        if (openingFolder.equals("INBOX")) {
+            call(createOpening("INBOX"));
+        }
+        call(Requests.move(selectRetiredUid(), TRASH));
+
+        emptyFolder(TRASH);
+
+        assertThat(listMessages()).hasSize(otherEmailCount);
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        runUndo(createFilterRepair("keep;"));
+        assertThat(listMessages()).hasSize(otherEmailCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Junk,false", "Junk,true", "INBOX,false", "INBOX,true"})
+    void forwardedMoveIgnoresACancelledOpening(String openingFolder, boolean isMovedBeforeCancellation) {
+        call(Requests.addFlags(selectAll("Junk"), "\\Seen"));
+        if (openingFolder.equals("Junk")) {
+            call(createOpening("Junk").setClientAddress(OTHER_CLIENT));
+        }
+        runUndo(createFilterRepair("keep;"));
+        if (openingFolder.equals("INBOX")) {
+            directive.setRewindPoint(createSnapshot());
+            call(createOpening("INBOX").setClientAddress(OTHER_CLIENT));
+        }
+        if (!isMovedBeforeCancellation) {
+            runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        }
+        call(Requests.move(selectRetiredUid(), TRASH));
+
+        emptyFolder(TRASH);
+        if (isMovedBeforeCancellation) {
+            runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        }
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);
@@ -376,8 +426,9 @@ class ReturnFoldersTest extends UndoFixture {
         return Requests.select(getFolderId("Junk"), UidSet.of(1));
     }
 
-    private MailboxRequest.Builder createOpening() {
-        MailboxRequest.Builder request = Requests.addFlags(selectAll(TRASH), "\\Seen");
+    /** Opens the message with UID 1. */
+    private MailboxRequest.Builder createOpening(String folder) {
+        MailboxRequest.Builder request = Requests.addFlags(Requests.select(getFolderId(folder), UidSet.of(1)), "\\Seen");
         request.getStoreFlagsBuilder().setBodyFetched(true);
         return request;
     }

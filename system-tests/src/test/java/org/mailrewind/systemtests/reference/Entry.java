@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client the IP address, for a client verb only
  * @param operationId nonzero for an operator's verb
+ * @param serverVersion the latest rules version of the server that logged the verb
  * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
  * @param lastInGroups for a removal, the messages that were the last of their groups live, each with its group's deleted ones
  */
@@ -18,6 +19,7 @@ public record Entry(
         long timeMs,
         @Nullable String client,
         long operationId,
+        int serverVersion,
         Verb verb,
         List<Named> messages,
         Set<MessageKey> skipped,

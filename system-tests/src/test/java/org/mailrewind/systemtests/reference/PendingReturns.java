@@ -36,10 +36,7 @@ public final class PendingReturns {
                 case Verb.Copy(String destination) -> applyCopy(message, destination, copyKey);
                 case Verb.Append append -> applyCopy(message, append.folder(), copyKey);
                 case Verb.SetFlags write
-                when write.bodyFetched()
-                        && write.operation() != Verb.FlagOperation.REMOVE
-                        && write.flags().contains(Placement.SEEN)
-                        && !write.flags().contains(Placement.DELETED) -> returns.remove(message.key());
+                when write.isOpening() -> returns.remove(message.key());
                 default -> {}
             }
         }
@@ -147,7 +144,7 @@ public final class PendingReturns {
                     && !DISPOSAL_FOLDERS.contains(destination)
                     && !message.observedFolder().equals("INBOX")
                     && !List.of(message.observedFolder(), "Junk", "Trash").contains(placement.folder())
-                    && !timeline.isOpenedWhileDisplaced(key)) {
+                    && !timeline.isOpenedBeforeForwarding(key)) {
                 returns.putIfAbsent(key, new Return(timeline.lastUndo, placement.folder()));
             }
         } else if (DISPOSAL_FOLDERS.contains(destination)) {

@@ -297,6 +297,9 @@ public final class ReferenceMailbox {
                 outcome.needsNotice(),
                 rulesVersion,
                 Set.copyOf(repaired.returnFolders.keySet()),
+                outcome.changes().keySet().stream()
+                        .filter(key -> outcome.changes().get(key).getKind().equals("moved") && repaired.isOpenedWhileDisplaced(key))
+                        .collect(Collectors.toSet()),
                 Set.copyOf((repaired.deleted ? hiddenContents.messages() : repaired.messages).keySet()),
                 outcome.changes().entrySet().stream()
                         .filter(change -> change.getValue().to() != null)
@@ -324,6 +327,7 @@ public final class ReferenceMailbox {
                 stamp.timeMs(),
                 client,
                 operationId,
+                rulesVersion,
                 verb,
                 messages,
                 new TreeSet<>(),

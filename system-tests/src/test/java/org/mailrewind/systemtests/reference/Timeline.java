@@ -67,6 +67,10 @@ final class Timeline {
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<MessageKey> copiedWhileDisplaced = new HashSet<>();
     private final Set<MessageKey> openedWhileDisplaced = new HashSet<>();
+
+    /** Opened in any folder since the last cutover, or while displaced before that cutover moved them. */
+    private final Set<MessageKey> openedBeforeForwarding = new HashSet<>();
+
     private final Set<MessageKey> markedSeenUnderVersion1 = new HashSet<>();
     private final Set<MessageKey> gainedSeen = new HashSet<>();
     private final Map<MessageKey, Long> undecidedSeenTimesMs = new HashMap<>();
@@ -275,9 +279,13 @@ final class Timeline {
                     .filter(returnFolders::containsKey)
                     .forEach(this::addPendingReturn);
         }
+        List<MessageKey> openedAndMoved = cutover.openedMessages().stream()
+                .filter(key -> cutover.rulesVersion() >= 3 && openedWhileDisplaced.contains(key))
+                .toList();
         if (isEnabled(Rule.RULE_6_HANDLING_EXPIRES)) {
             listExpiringMarks().forEach(Set::clear);
         }
+        openedBeforeForwarding.addAll(openedAndMoved);
         if (!isEnabled(Rule.RULE_4_CUTOVER_KEEPS_UNLISTED)) {
             returnFolders.clear();
         } else if (cutover.rulesVersion() == 1) {
@@ -416,6 +424,7 @@ final class Timeline {
         return List.of(
                 copiedWhileDisplaced,
                 openedWhileDisplaced,
+                openedBeforeForwarding,
                 markedSeenUnderVersion1,
                 gainedSeen,
                 undecidedSeenTimesMs.keySet());
@@ -509,6 +518,9 @@ final class Timeline {
                 && !before.flags().contains(DELETED)) {
             removeFlag(key, DELETED);
         }
+        if (verb.isOpening() && entry.serverVersion() >= 3) {
+            openedBeforeForwarding.add(key);
+        }
         if (displaced
                 && entry.messages().size() == 1
                 && !verb.split()
@@ -550,6 +562,10 @@ final class Timeline {
         return openedWhileDisplaced.contains(key);
     }
 
+    boolean isOpenedBeforeForwarding(MessageKey key) {
+        return openedWhileDisplaced.contains(key) || openedBeforeForwarding.contains(key);
+    }
+
     boolean isCopiedWhileDisplaced(MessageKey key) {
         return copiedWhileDisplaced.contains(key);
     }
@@ -564,7 +580,7 @@ final class Timeline {
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
         boolean setsNone = source.forwardingVersion() >= 2
-                && !(source.forwardingVersion() >= 3 && revertedUndos.contains(lastUndo))
+                && !(source.forwardingVersion() >= 3 && revertedUndos.contains(lastUndo) && !openedBeforeForwarding.contains(source.key()))
                 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());

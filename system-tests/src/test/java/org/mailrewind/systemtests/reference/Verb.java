@@ -46,6 +46,10 @@ public sealed interface Verb {
         public SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) {
             this(operation, flags, bodyFetched, false);
         }
+
+        boolean isOpening() {
+            return bodyFetched && operation != FlagOperation.REMOVE && flags.contains(Placement.SEEN) && !flags.contains(Placement.DELETED);
+        }
     }
 
     record Copy(String destination) implements Verb {}
@@ -70,6 +74,7 @@ public sealed interface Verb {
      * The end of an undo.
      *
      * @param returningMessages those with a return folder on the repaired timeline
+     * @param openedMessages those that it moved and that were opened while displaced on the repaired timeline
      * @param liveMessages those that the live mailbox had afterwards
      * @param placedMessages those with a change record that does not remove them
      */
@@ -78,6 +83,7 @@ public sealed interface Verb {
             boolean hasNotice,
             int rulesVersion,
             Set<MessageKey> returningMessages,
+            Set<MessageKey> openedMessages,
             Set<MessageKey> liveMessages,
             Map<MessageKey, Placement> placedMessages)
             implements Verb {}
