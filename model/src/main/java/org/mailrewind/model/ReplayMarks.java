@@ -1,6 +1,7 @@
 package org.mailrewind.model;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagSet;
 
@@ -43,22 +44,19 @@ public final class ReplayMarks {
 
     private final Map<EmailId, Map<String, FlagSet>> targetFlagsByEmail = new HashMap<>();
 
-    /** The copies that got a return folder, and their sources. */
-    private final Map<MessageId, MessageId> sourceIdsByCopy = new HashMap<>();
-
-    private final Set<MessageId> copySourceIds = new HashSet<>();
+    private final Map<MessageId, CopyGroup> copyGroupsByMessage = new HashMap<>();
     private final Set<EmailId> upgradedEmailIds = new HashSet<>();
     private final Map<MessageId, Fallback> fallbacksById = new HashMap<>();
 
     /** By {@link Fallback#originalEmailId}. */
     private final Map<EmailId, Set<MessageId>> fallbackIdsByEmail = new HashMap<>();
 
-    /** Returns whether the message has a return folder, or is surplus, spare, a fallback or such a copy's source. */
+    /** Returns whether the message has a return folder, or is surplus, spare, a fallback or in a {@link CopyGroup}. */
     public boolean isMarked(MessageId id) {
         return (!returnFolders.isEmpty() && returnFolders.containsKey(id))
                 || isSurplus(id)
                 || isSpare(id)
-                || (!copySourceIds.isEmpty() && copySourceIds.contains(id))
+                || findCopyGroup(id) != null
                 || (!fallbacksById.isEmpty() && fallbacksById.containsKey(id));
     }
 
@@ -98,13 +96,15 @@ public final class ReplayMarks {
         return result;
     }
 
-    /** Gives {@code target} the return folder of message {@code id}, if any, also for the sources that could take it over. */
+    /** Gives {@code target} the return folder of message {@code id}, if any, also for the messages that could take it over. */
     void addPendingReturn(PendingReturns target, MessageId id, MailboxState state) {
         String folder = returnFolders.get(id);
         if (folder == null) {
             return;
         }
-        List<Message> group = Stream.concat(Stream.of(id), streamSourceIds(id))
+        CopyGroup copyGroup = findCopyGroup(id);
+        List<MessageId> ids = copyGroup == null || copyGroup.isOriginal(id) ? List.of(id) : copyGroup.messageIds.reversed();
+        List<Message> group = ids.stream()
                 .map(state::getMessage)
                 .filter(Objects::nonNull)
                 .toList();
@@ -215,31 +215,57 @@ public final class ReplayMarks {
     }
 
     void addCopy(MessageId copyId, MessageId sourceId) {
-        sourceIdsByCopy.put(copyId, sourceId);
-        copySourceIds.add(sourceId);
+        CopyGroup group = copyGroupsByMessage.computeIfAbsent(sourceId, CopyGroup::new);
+        group.messageIds.add(copyId);
+        copyGroupsByMessage.put(copyId, group);
     }
 
-    /** Returns the source of a copy that got a return folder, then that source's own, and so on. */
-    public Stream<MessageId> streamSourceIds(MessageId copyId) {
-        return Stream.iterate(sourceIdsByCopy.get(copyId), Objects::nonNull, sourceIdsByCopy::get);
+    @Nullable
+    CopyGroup findCopyGroup(MessageId id) {
+        return copyGroupsByMessage.isEmpty() ? null : copyGroupsByMessage.get(id);
+    }
+
+    List<CopyGroup> listCopyGroups(List<NamedMessage> messages) {
+        return copyGroupsByMessage.isEmpty()
+                ? List.of()
+                : messages.stream().map(named -> findCopyGroup(new MessageId(named.getMessageId()))).filter(Objects::nonNull).distinct().toList();
+    }
+
+    void recordRefusedRemoval(MessageId id) {
+        CopyGroup group = findCopyGroup(id);
+        if (group != null && group.returnFoldersByDeletedCopy.containsKey(id)) {
+            group.returnFoldersByRemovedCopy.put(id, group.returnFoldersByDeletedCopy.remove(id));
+        }
+    }
+
+    /** For each message of a cancelled verb: a later removal may be due to that verb, and not to the user's deletion. */
+    void clearCopyDeletion(MessageId id) {
+        CopyGroup group = findCopyGroup(id);
+        if (group != null) {
+            group.returnFoldersByDeletedCopy.remove(id);
+        }
+    }
+
+    /** Returns the messages of the {@link CopyGroup} that has message {@code id}, or none. */
+    public List<MessageId> listCopyGroupIds(MessageId id) {
+        CopyGroup group = findCopyGroup(id);
+        return group == null ? List.of() : Collections.unmodifiableList(group.messageIds);
     }
 
     /**
-     * Forgets the sources that a replay which starts after a Cutover could not know. Only a replay that starts before it
-     * can have a return folder left.
+     * Forgets the groups that a replay which starts after a Cutover could not know. Only a replay that starts before it
+     * can have a return folder left. The Cutover may have restored a deleted copy live, so such a copy stays from now on.
      */
     void clearAtCutover() {
-        Map<MessageId, MessageId> retained = new HashMap<>();
-        for (MessageId id : returnFolders.keySet()) {
-            MessageId sourceId;
-            while ((sourceId = sourceIdsByCopy.remove(id)) != null) {
-                retained.put(id, sourceId);
-                id = sourceId;
-            }
+        Set<CopyGroup> retained = returnFolders.keySet().stream()
+                .map(copyGroupsByMessage::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        copyGroupsByMessage.values().retainAll(retained);
+        for (CopyGroup group : retained) {
+            group.returnFoldersByDeletedCopy.clear();
+            group.returnFoldersByRemovedCopy.clear();
         }
-        sourceIdsByCopy.clear();
-        copySourceIds.clear();
-        retained.forEach(this::addCopy);
     }
 
     /** Rule 12: makes the email's later verbs replay under version 3, even before a Cutover of an earlier version. */

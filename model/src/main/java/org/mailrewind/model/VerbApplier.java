@@ -102,6 +102,7 @@ public final class VerbApplier {
             }
         }
         VerbDefinition.of(record.getVerb().getActionCase()).effect.accept(this, record.getVerb());
+        marks.listCopyGroups(record.getVerb().getMessagesList()).forEach(this::removeRedundantCopies);
         reinstateSurplusMessages();
     }
 
@@ -136,6 +137,7 @@ public final class VerbApplier {
         marks.pendingReturns.skipVerb(record.getPosition(), verb);
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
+            marks.clearCopyDeletion(new MessageId(named.getMessageId()));
             if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
                 marks.removeFallback(new MessageId(named.getMessageId()));
             } else if ((rulesVersion.isAtLeast(RulesVersion.V3) || marks.isUpgraded(new EmailId(named.getEmailId())))
@@ -361,22 +363,44 @@ public final class VerbApplier {
 
     /** Rule 6. */
     private boolean skipsDeletion(Message message, NamedMessage named) {
-        transferReturnFolderToSource(message);
+        transferReturnFolder(message);
         return protection.skipsDeletion(message, named);
     }
 
-    /** A deleted copy need not return while its source remains, which then needs protection again. */
-    private void transferReturnFolderToSource(Message message) {
+    /** Rule 6: a deleted copy need not return while another message of its group remains. */
+    private void transferReturnFolder(Message message) {
         String returnFolder = marks.returnFolders.get(message.id());
-        if (returnFolder != null) {
-            marks.streamSourceIds(message.id())
-                    .map(state::getMessage)
-                    .filter(source -> source != null && !PendingReturns.isBeingDeleted(source, returnFolder))
-                    .findFirst()
-                    .ifPresent(source -> {
-                        marks.returnFolders.remove(message.id());
-                        state.putMessage(protection.takeOverFromCopy(source, returnFolder));
-                    });
+        CopyGroup group = marks.findCopyGroup(message.id());
+        if (returnFolder == null || group == null || group.isOriginal(message.id())) {
+            return;
+        }
+        if (protectRemainingMessage(group, message.id(), returnFolder)) {
+            marks.returnFolders.remove(message.id());
+        } else {
+            group.returnFoldersByDeletedCopy.put(message.id(), returnFolder);
+        }
+    }
+
+    /** Gives {@code returnFolder} to the newest message of {@code group} that remains beside {@code copyId}. Returns false if none does. */
+    private boolean protectRemainingMessage(CopyGroup group, MessageId copyId, String returnFolder) {
+        for (MessageId id : group.messageIds.reversed()) {
+            Message other = id.equals(copyId) ? null : state.getMessage(id);
+            if (other != null && !PendingReturns.isBeingDeleted(other, returnFolder)) {
+                state.putMessage(protection.takeOverFromCopy(other, returnFolder));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Rule 6: removes each copy that was kept from its removal as the last of a group in which another message remains again. */
+    private void removeRedundantCopies(CopyGroup group) {
+        for (MessageId copyId : List.copyOf(group.returnFoldersByRemovedCopy.keySet())) {
+            if (protectRemainingMessage(group, copyId, Objects.requireNonNull(group.returnFoldersByRemovedCopy.get(copyId)))) {
+                group.returnFoldersByRemovedCopy.remove(copyId);
+                recordDeletion(Objects.requireNonNull(state.getMessage(copyId)));
+                removeMessage(copyId);
+            }
         }
     }
 
@@ -397,7 +421,10 @@ public final class VerbApplier {
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
         Message result = protection.inheritFromSource(copy, source, clearRevertedForwarding(source, named));
-        if (version.isAtLeast(RulesVersion.V3) && marks.returnFolders.containsKey(copy.id())) {
+        boolean joinsGroup = marks.findCopyGroup(source.id()) != null
+                && !DisposalFolders.contains(copy.folder(), version)
+                && (copy.emailId().equals(source.emailId()) || named.getBodyShown());
+        if (version.isAtLeast(RulesVersion.V3) && (joinsGroup || marks.returnFolders.containsKey(copy.id()))) {
             marks.addCopy(copy.id(), source.id());
             if (marks.isUpgraded(source.emailId())) {
                 marks.upgradeEmail(copy.emailId());
@@ -446,7 +473,7 @@ public final class VerbApplier {
 
     void purge(Verb verb) {
         removeMessages(verb, (message, named) -> {
-            transferReturnFolderToSource(message);
+            transferReturnFolder(message);
             return rules.isPurged(protection.isDisplaced(message, named));
         });
     }
@@ -555,6 +582,7 @@ public final class VerbApplier {
                 message = applyPendingReturn(message);
             }
             state.putMessage(keepFromDeletion(Verbs.isClientVerb(verb) ? message.withClientObserved() : message));
+            marks.recordRefusedRemoval(id);
             listener.onRemovalRefused(id);
         }
     }

@@ -101,7 +101,7 @@ final class FullReplay implements RuleListener {
                 images.forEach(image -> applier.getMarks().upgradeEmail(new EmailId(image.getEmailId())));
             }
             List<MessageId> sourceIds = verb.getMessagesList().stream()
-                    .flatMap(named -> applier.getMarks().streamSourceIds(new MessageId(named.getMessageId())))
+                    .flatMap(named -> applier.getMarks().listCopyGroupIds(new MessageId(named.getMessageId())).stream())
                     .toList();
             if (isCancelled(repairs, record)) {
                 applier.skipCancelled(record, findRulesVersion(mailbox, position));

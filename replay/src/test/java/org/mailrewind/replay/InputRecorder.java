@@ -41,7 +41,7 @@ final class InputRecorder {
     /**
      * Checks the calls since the previous check, which the verb of {@code record} made and which led to {@code state}.
      *
-     * @param sourceIds the sources of the named copies; a verb reads one only for a copy with a return folder, which is tracked
+     * @param sourceIds the copy groups of the named messages; replay tracks each message of such a group
      */
     void checkDeclared(HistoryRecord record, MailboxState state, List<MessageId> sourceIds) {
         boolean isDelivery = record.getVerb().hasDeliver();

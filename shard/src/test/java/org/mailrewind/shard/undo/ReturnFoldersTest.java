@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 
@@ -411,6 +412,60 @@ class ReturnFoldersTest extends UndoFixture {
             runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
         }
 
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INBOX,false", "INBOX,true", "Archive,false", "Archive,true"})
+    void copyStaysRemovedWhileAnotherCopyOfItsSourceRemains(String otherFolder, boolean isRemovedBeforeUndo) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.copy(selectAll("Junk"), otherFolder));
+        emptyFolder("Junk");
+        if (isRemovedBeforeUndo) {
+            emptyFolder(TRASH);
+        }
+
+        runUndo(createFilterRepair("keep;"));
+        emptyFolder(TRASH);
+        assertThat(listMessages()).containsExactly(otherFolder + ": invoice");
+
+        emptyFolder("Archive");
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before the expunge", "after the expunge", "until Junk is emptied"})
+    void copyStaysRemovedIfItsSourceIsUndeleted(String period) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
+        call(Requests.addFlags(selectAll(TRASH), "\\Deleted"));
+        if (!period.equals("before the expunge")) {
+            call(Requests.expunge(selectAll(TRASH)));
+        }
+        call(Requests.storeFlags(selectAll("Junk"), FlagOperation.FLAG_OPERATION_REMOVE, "\\Deleted"));
+        call(Requests.expunge(selectAll(TRASH)));
+        if (period.equals("until Junk is emptied")) {
+            emptyFolder("Junk");
+        }
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyStaysRemovedIfItsSourceLeavesTrash(boolean usesMove) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.move(selectAll("Junk"), "Trash"));
+        emptyFolder(TRASH);
+        call(usesMove ? Requests.move(selectAll("Trash"), "Archive") : Requests.copy(selectAll("Trash"), "Archive"));
+        emptyFolder("Trash");
+
+        runUndo(createFilterRepair("keep;"));
+        assertThat(listMessages()).containsExactly("Archive: invoice");
+
+        emptyFolder("Archive");
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter.Target;
 
@@ -78,8 +77,14 @@ final class Timeline {
     /** Each surplus message, and the folder that its delivery records. */
     private final Map<MessageKey, String> surplus = new TreeMap<>();
 
-    /** The source of each copy that got a return folder. */
-    private final Map<MessageKey, MessageKey> copySources = new HashMap<>();
+    /** The original of each message's group (rule 6), in order of creation. */
+    private final SequencedMap<MessageKey, MessageKey> originals = new TreeMap<>();
+
+    /** The return folder of each copy that was deleted as the last of its group since the last cutover. */
+    private final Map<MessageKey, String> deletedLastCopies = new HashMap<>();
+
+    /** Those of {@link #deletedLastCopies} that a removal has named and not removed. */
+    private final Set<MessageKey> removedLastCopies = new TreeSet<>();
 
     /** The fallback messages with an ordinal above zero that the current verb names. */
     private final Set<MessageKey> namedSecondMessages = new HashSet<>();
@@ -264,6 +269,13 @@ final class Timeline {
                 addNotice(entry.position());
             }
         }
+        for (MessageKey key : List.copyOf(removedLastCopies)) {
+            if (listGroup(key).stream().anyMatch(entry::namesMessage) && protectOtherMessage(key, deletedLastCopies.get(key))) {
+                deletedEmails.add(messages.get(key).emailId());
+                removeMessage(key);
+                removedLastCopies.remove(key);
+            }
+        }
         reinstateSurplus(entry);
         return skipped;
     }
@@ -301,11 +313,9 @@ final class Timeline {
                                             messages.get(key).emailId())));
         }
         spares.removeAll(cutover.liveMessages());
-        copySources
-                .keySet()
-                .retainAll(returnFolders.keySet().stream()
-                        .flatMap(key -> Stream.iterate(key, Objects::nonNull, copySources::get))
-                        .toList());
+        originals.values().retainAll(returnFolders.keySet().stream().map(originals::get).collect(Collectors.toSet()));
+        deletedLastCopies.clear();
+        removedLastCopies.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
         surplusAbsentLive.removeAll(cutover.liveMessages());
@@ -316,7 +326,7 @@ final class Timeline {
 
     private void addPendingReturn(MessageKey listedKey) {
         var pending = new PendingReturns.Return(lastUndo, returnFolders.get(listedKey));
-        List<MessageKey> group = Stream.iterate(listedKey, Objects::nonNull, copySources::get)
+        List<MessageKey> group = (isGroupCopy(listedKey) ? listGroup(listedKey) : List.of(listedKey)).stream()
                 .filter(messages::containsKey)
                 .toList();
         long groupId = group.stream()
@@ -372,6 +382,7 @@ final class Timeline {
             if (entry.verb() instanceof Verb.Copy || entry.verb() instanceof Verb.Append) {
                 pendingReturns.inheritReturn(named.key(), copyKey);
             }
+            deletedLastCopies.remove(named.key());
             boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId()))
                     && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
@@ -609,6 +620,11 @@ final class Timeline {
         if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && getVersion(source) >= 2) {
             gainedSeen.add(copyKey);
         }
+        if (originals.containsKey(source.key())
+                && !isDisposalFolder(copy.folder(), 3)
+                && (entry.verb() instanceof Verb.Copy || source.bodyShown())) {
+            joinGroup(copyKey, source);
+        }
         if (!isDisplaced(source)) {
             return;
         }
@@ -616,11 +632,8 @@ final class Timeline {
             if (isEnabled(Rule.RULE_5_COPY_RETURN_FOLDER)) {
                 setReturnFolder(copyKey, source, copy.folder());
             }
-            if (getVersion(source) >= 3 && returnFolders.containsKey(copyKey)) {
-                copySources.put(copyKey, source.key());
-                if (upgradedEmails.contains(source.emailId())) {
-                    upgradedEmails.add(copy.emailId());
-                }
+            if (returnFolders.containsKey(copyKey)) {
+                joinGroup(copyKey, source);
             }
             markHandled(source.key(), copiedWhileDisplaced);
         }
@@ -628,6 +641,25 @@ final class Timeline {
         if (getPlacement(source).folder().equals(copy.folder()) && !stays && isEnabled(Rule.RULE_5_COPY_SOURCE)) {
             moveMessage(source.key(), source.observedFolder());
         }
+    }
+
+    private void joinGroup(MessageKey copyKey, Named source) {
+        if (getVersion(source) >= 3) {
+            originals.putIfAbsent(source.key(), source.key());
+            originals.put(copyKey, originals.get(source.key()));
+            if (upgradedEmails.contains(source.emailId())) {
+                upgradedEmails.add(messages.get(copyKey).emailId());
+            }
+        }
+    }
+
+    private boolean isGroupCopy(MessageKey key) {
+        return !originals.getOrDefault(key, key).equals(key);
+    }
+
+    /** Returns the group of {@code key}, newest first. */
+    private List<MessageKey> listGroup(MessageKey key) {
+        return originals.reversed().keySet().stream().filter(other -> originals.get(other).equals(originals.get(key))).toList();
     }
 
     private boolean isProtected(Named message) {
@@ -663,22 +695,32 @@ final class Timeline {
     }
 
     private void passProtectionToSource(MessageKey copyKey) {
-        String returnFolder = returnFolders.get(copyKey);
-        for (MessageKey key = copySources.get(copyKey);
-                key != null && returnFolder != null;
-                key = copySources.get(key)) {
-            Placement source = messages.get(key);
-            if (source != null
-                    && !source.flags().contains(DELETED)
-                    && (source.folder().equals(returnFolder) || !isDisposalFolder(source.folder(), 3))) {
-                returnFolders.remove(copyKey);
+        if (!returnFolders.containsKey(copyKey) || !isGroupCopy(copyKey)) {
+            return;
+        }
+        if (protectOtherMessage(copyKey, returnFolders.get(copyKey))) {
+            returnFolders.remove(copyKey);
+        } else {
+            deletedLastCopies.put(copyKey, returnFolders.get(copyKey));
+        }
+    }
+
+    /** Returns whether another message of the group of {@code copyKey} remains. The newest takes over {@code returnFolder}. */
+    private boolean protectOtherMessage(MessageKey copyKey, String returnFolder) {
+        for (MessageKey key : listGroup(copyKey)) {
+            Placement other = messages.get(key);
+            if (other != null
+                    && !key.equals(copyKey)
+                    && !other.flags().contains(DELETED)
+                    && (other.folder().equals(returnFolder) || !isDisposalFolder(other.folder(), 3))) {
                 copiedWhileDisplaced.remove(key);
-                if (!openedWhileDisplaced.contains(key) && !endsReturnFolder(returnFolder, source.folder())) {
+                if (!openedWhileDisplaced.contains(key) && !endsReturnFolder(returnFolder, other.folder())) {
                     returnFolders.putIfAbsent(key, returnFolder);
                 }
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     /** The last part of rule 6. */
@@ -732,6 +774,10 @@ final class Timeline {
         } else if (!applyPendingReturn(entry, message.key())) {
             removeMessage(message.key());
             deletedEmails.add(message.emailId());
+            return;
+        }
+        if (deletedLastCopies.containsKey(message.key())) {
+            removedLastCopies.add(message.key());
         }
     }
 
