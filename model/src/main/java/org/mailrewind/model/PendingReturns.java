@@ -78,6 +78,7 @@ public final class PendingReturns {
                 }
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);
+                named.getGroupMessagesList().forEach(other -> clearFolder(new MessageId(other.getMessageId())));
             }
         }
     }
@@ -98,12 +99,14 @@ public final class PendingReturns {
     private void loadRecordedEntries(Verb verb) {
         for (NamedMessage named : verb.getMessagesList()) {
             if (named.hasPendingReturn()) {
-                PendingReturn recorded = named.getPendingReturn();
-                entries.putIfAbsent(
-                        new MessageId(named.getMessageId()),
-                        isRecomputed(recorded) ? withFolder(recorded, "") : recorded);
+                loadRecordedEntry(named.getMessageId(), named.getPendingReturn());
+                named.getGroupMessagesList().forEach(other -> loadRecordedEntry(other.getMessageId(), other.getPendingReturn()));
             }
         }
+    }
+
+    private void loadRecordedEntry(long messageId, PendingReturn recorded) {
+        entries.putIfAbsent(new MessageId(messageId), isRecomputed(recorded) ? withFolder(recorded, "") : recorded);
     }
 
     void recordCutover(long undo) {

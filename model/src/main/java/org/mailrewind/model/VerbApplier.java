@@ -334,8 +334,8 @@ public final class VerbApplier {
                 message = addDeletedFlag(protection.decideOpening(message, named), named, flags);
             } else {
                 message = protection.replaceFlags(message, named, flags);
-                if (mayOpen && named.getHasRetiredUid()) {
-                    message = InteractionFlags.add(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID);
+                if (mayOpen && setFlags.getBodyFetched()) {
+                    message = recordOpening(message, named);
                 }
                 if (mayOpen) {
                     message = protection.recordSeenAlone(message, named, setFlags.getBodyFetched());
@@ -347,6 +347,12 @@ public final class VerbApplier {
             }
             state.putMessage(message);
         }
+    }
+
+    /** Applies the effects that an opening has whether or not {@code message} is displaced. The caller stores the result. */
+    private Message recordOpening(Message message, NamedMessage named) {
+        marks.listCopyGroupIds(message.id()).forEach(marks.returnFolders::remove);
+        return named.getHasRetiredUid() ? InteractionFlags.add(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID) : message;
     }
 
     /** @param flags the message's flags after the verb, unless rule 6 skips it */

@@ -17,6 +17,7 @@ import org.mailrewind.model.MessageId;
 import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.GroupMessage;
 import org.mailrewind.model.proto.Move;
 import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
@@ -32,7 +33,7 @@ final class ReturnFolders {
     /** A selected message that has a row. */
     private record Candidate(MessageId id, PendingReturn row, boolean mayReturn) {}
 
-    /** Bounds the size of a removal's record. */
+    /** Bounds the size of the record of a removal or an opening. */
     private static final int MAX_RECORDED_GROUP_MESSAGE_COUNT = 32;
 
     private final VerbLog log;
@@ -92,6 +93,16 @@ final class ReturnFolders {
                                 && isSourceWithoutCopy(selected, selectedIds)
                         ? selected.withSkippedDeletion()
                         : selected)
+                .toList();
+    }
+
+    /** Returns the {@code group_messages} of message {@code messageId}, whose entry is {@code row}. */
+    List<GroupMessage> listOtherMessages(PendingReturn row, MessageId messageId) {
+        ReturnFolderTable table = new ReturnFolderTable(mailbox);
+        return table.listGroup(row.getGroupId()).stream()
+                .filter(id -> !id.equals(messageId) && mailbox.getMessage(id) != null)
+                .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT)
+                .map(id -> GroupMessage.newBuilder().setMessageId(id.value()).setPendingReturn(Objects.requireNonNull(table.findRow(id))).build())
                 .toList();
     }
 

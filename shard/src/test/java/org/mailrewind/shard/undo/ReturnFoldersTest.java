@@ -469,6 +469,23 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Junk", "INBOX"})
+    void openingTheSourceEndsTheReturnOfItsCopyUnlessItIsCancelled(String openingFolder) {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        if (openingFolder.equals("INBOX")) {
+            runUndo(createFilterRepair("keep;"));
+        }
+        call(createOpening(openingFolder).setClientAddress(OTHER_CLIENT));
+        List.of(openingFolder, TRASH).forEach(this::emptyFolder);
+
+        runUndo(createFilterRepair("keep;"));
+        assertThat(listMessages()).isEmpty();
+
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

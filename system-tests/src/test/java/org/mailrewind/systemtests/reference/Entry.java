@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverVersion the latest rules version of the server that logged the verb
  * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
  * @param lastInGroups for a removal, the messages that were the last of their groups live, each with its group's deleted ones
+ * @param openedGroup for an opening, the messages that the group of its message had live
  */
 public record Entry(
         long position,
@@ -23,7 +24,8 @@ public record Entry(
         Verb verb,
         List<Named> messages,
         Set<MessageKey> skipped,
-        Map<MessageKey, List<MessageKey>> lastInGroups) {
+        Map<MessageKey, List<MessageKey>> lastInGroups,
+ List<MessageKey> openedGroup) {
 
     /**
      * A verb's reference to a message.

@@ -28,6 +28,7 @@ public final class PendingReturns {
 
     /** Must precede the verb's effect on the messages. */
     void applyVerb(Entry entry) {
+        entry.openedGroup().forEach(returns::remove);
         for (Named message : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(message));
@@ -89,6 +90,10 @@ public final class PendingReturns {
                             || List.of("Junk", "Trash").contains(other.folder());
                 })
                 .toList();
+    }
+
+    List<MessageKey> listExistingInGroup(MessageKey key) {
+        return listOthersInGroup(key, List.of()).stream().filter(timeline.messages::containsKey).toList();
     }
 
     /** Returns the sources of forwarded copies that a live deletion of {@code messages} skips, because no copy remains. */

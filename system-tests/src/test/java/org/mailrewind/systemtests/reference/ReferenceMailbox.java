@@ -331,7 +331,8 @@ public final class ReferenceMailbox {
                 verb,
                 messages,
                 new TreeSet<>(),
-                new TreeMap<>()));
+                new TreeMap<>(),
+                verb instanceof Verb.SetFlags write && write.isOpening() ? live.pendingReturns.listExistingInGroup(messages.getFirst().key()) : List.of()));
         return history.getLast();
     }
 

@@ -529,6 +529,9 @@ final class Timeline {
                 && !before.flags().contains(DELETED)) {
             removeFlag(key, DELETED);
         }
+        if (verb.isOpening()) {
+            listGroup(key).forEach(returnFolders::remove);
+        }
         if (verb.isOpening() && entry.serverVersion() >= 3) {
             openedBeforeForwarding.add(key);
         }
