@@ -7,6 +7,9 @@ public enum NoChangeReason {
     /** The mailbox is deleted, and neither timeline shows the email. */
     MAILBOX_DELETED,
 
+    /** The repair gives no verdict, because the header fields that its filter tests exceed the size limit. */
+    HEADER_TOO_LARGE,
+
     /** Rule 3 keeps the message out of Junk or Trash, because the user flagged or answered it. */
     FLAGGED,
 

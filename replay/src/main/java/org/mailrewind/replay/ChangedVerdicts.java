@@ -30,6 +30,7 @@ final class ChangedVerdicts {
         private final String newFolder;
         private final List<TrackedMessage> messages = new ArrayList<>(1);
         private boolean isOpened;
+        private boolean isUnfilterable;
 
         /** A client has appended the email to another folder, which is how some clients move mail. */
         private boolean isAppendSource;
@@ -49,10 +50,15 @@ final class ChangedVerdicts {
 
     private final Long2ObjectMap<Entry> entriesByEmailId = new Long2ObjectOpenHashMap<>(0);
 
-    /** Adds the delivery that both timelines have just applied, unless its first target and its result are unchanged. */
-    void addDelivery(EmailId emailId, Deliver deliver, Verdict newVerdict, Divergence divergence) {
+    /**
+     * Adds the delivery that both timelines have just applied, unless its first target and its result are unchanged.
+     *
+     * @param isUnfilterable the open repair could not evaluate the delivery, which is then added in any case
+     */
+    void addDelivery(EmailId emailId, Deliver deliver, Verdict newVerdict, boolean isUnfilterable, Divergence divergence) {
         Entry entry = new Entry(deliver.getFoldersList(), divergence.getDeliveredFolders());
-        if (entry.oldFolder.equals(entry.newFolder)
+        entry.isUnfilterable = isUnfilterable;
+        if (!isUnfilterable && entry.oldFolder.equals(entry.newFolder)
                 && getFirstTarget(deliver.getVerdict()).equals(getFirstTarget(newVerdict))
                 && !entriesByEmailId.containsKey(emailId.value())
                 && divergence.getTouchedMessages().stream()
@@ -171,6 +177,9 @@ final class ChangedVerdicts {
             if (message.liveFolder != null) {
                 folders.add(message.liveFolder.name);
             }
+        }
+        if (entry.isUnfilterable) {
+            reasons.add(NoChangeReason.HEADER_TOO_LARGE);
         }
         if (entry.isOpened && reasons.contains(NoChangeReason.DELETED)) {
             reasons.add(NoChangeReason.DELETED_AFTER_READING);

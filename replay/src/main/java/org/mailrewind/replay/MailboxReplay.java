@@ -219,6 +219,7 @@ public final class MailboxReplay {
         Repair filtering = repairs.findFiltering(position);
         boolean isVersion3 = repairs.getRulesVersion(position).isAtLeast(RulesVersion.V3);
         boolean isFilteredNow = false;
+        boolean isUnfilterableNow = false;
         if (!isRepeat || discards.isRepairedDiscarded(emailId.value())) {
             long filterUndo = filtering == null ? 0 : filtering.undo();
             RescannedVerdict rescanned = null;
@@ -236,6 +237,7 @@ public final class MailboxReplay {
                 }
             } catch (UnfilterableEmailException _) {
                 verdict = findEarlierVerdict(delivery, Long.MAX_VALUE);
+                isUnfilterableNow = filterUndo == open.undo() || getUndo(repairs.findRescanning(position, Long.MAX_VALUE)) == open.undo();
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
             if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
@@ -255,9 +257,9 @@ public final class MailboxReplay {
         } else if (!delivery.isDuplicate() && (isVersion3 || repairs.hasVersion3(filtering))) {
             filter.ignoreRepeat(delivery);
         }
-        if (!verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
+        if (isUnfilterableNow || !verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
             HistoryRecord record = outline.parseRecord();
-            applyDelivery(record, emailId, verdict, isFilteredNow);
+            applyDelivery(record, emailId, verdict, isFilteredNow, isUnfilterableNow);
             if (!isRepeat && record.getVerb().getDeliver().getFoldersCount() == 1) {
                 TrackedMessage message =
                         divergence.findTracked(MessageId.of(emailId.value(), 0).value());
@@ -328,15 +330,15 @@ public final class MailboxReplay {
         return null;
     }
 
-    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow) {
+    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow, boolean isUnfilterableNow) {
         Deliver deliver = record.getVerb().getDeliver();
         List<MessageImages> images = loadBeforeImages(record);
         applier.applyDelivery(record, verdict, repairs.getRulesVersion(record.getPosition()));
         divergence.discards.setLiveDiscarded(
                 emailId.value(), !deliver.getDuplicate() && deliver.getFoldersCount() == 0);
         advanceLiveTimeline(record, images);
-        if (isFilteredNow && tracksChangedVerdicts) {
-            divergence.changedVerdicts.addDelivery(emailId, deliver, verdict, divergence);
+        if ((isFilteredNow || isUnfilterableNow) && tracksChangedVerdicts) {
+            divergence.changedVerdicts.addDelivery(emailId, deliver, verdict, isUnfilterableNow, divergence);
         } else if (deliver.getRepeatOf() != 0) {
             divergence.getTouchedMessages().forEach(divergence.changedVerdicts::linkMessage);
         }

@@ -19,6 +19,7 @@ const REASONS = {
   "earlier-undo": "An earlier undo has repaired it",
   "same-result": "Both verdicts have the same result",
   "mailbox-deleted": "Its mailbox is deleted",
+  "header-too-large": "The filter did not run, because the header fields that it tests are too large",
 };
 
 /** @type {[string, (row: UnchangedVerdict) => Content, string?][]} */

@@ -12,6 +12,7 @@ import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.shard.machine.Requests;
 
@@ -60,7 +61,14 @@ class LargeHeaderReplayTest extends UndoFixture {
                         .getVerdictChangesList())
                 .extracting(VerdictChange::getNewFolder)
                 .containsExactlyInAnyOrder("INBOX", "Junk");
-        runUndo(createFilterRepair(repairedSource));
+        assertThat(replayUndo(createFilterRepair(repairedSource)).getUnchangedTotalsList())
+                .singleElement()
+                .satisfies(total -> {
+                    assertThat(total.getReason()).isEqualTo("header-too-large");
+                    assertThat(total.getVerdicts().getCount()).isOne();
+                });
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        verifyUndo();
         assertThat(listMessages()).containsExactly("INBOX: discarded", "Junk: spam");
     }
 
