@@ -94,7 +94,7 @@ record ProtectedDeletion(
         boolean mayBeListed = !mustBeForwarded()
                 && !mustBeClearedByEarlierVersion()
                 && mayHaveCutover(getMove(), deletion, undo -> usesVersion3(undo) && mayRepair(undo));
-        return !isHandledByCopy() && (mayBeListed || (mayBeForwarded() && mayMoveUnderVersion3()));
+        return !mustBeHandled() && (mayBeListed || (mayBeForwarded() && mayForwardedMoveProtect()));
     }
 
     /** Returns whether a return folder or a pending return keeps the message on a timeline that files it into INBOX. */
@@ -157,12 +157,12 @@ record ProtectedDeletion(
     }
 
     private boolean mayReturn() {
-        return !mustLoseReturnFolder(Repair.NEVER) && !isHandledByCopy();
+        return !mustLoseReturnFolder(Repair.NEVER) && !mustBeHandled();
     }
 
-    private boolean isHandledByCopy() {
+    private boolean mustBeHandled() {
         return streamDisplacedWrites()
-                .anyMatch(write -> write.verb() == Write.Verb.COPY
+                .anyMatch(write -> (write.verb() == Write.Verb.COPY || mustOpen(write))
                         && (writes.indexOf(write) > moveIndex
                                 || !mayHaveCutover(write.interval(), getMove(), _ -> true)));
     }
@@ -179,13 +179,28 @@ record ProtectedDeletion(
     /** @param end a revert after this interval does not count */
     private boolean mustLoseReturnFolder(Interval end) {
         return (mustBeForwarded()
-                        && !(mayMoveUnderVersion3()
-                                && mayHaveCutover(junkListing, getMove(), undo -> mayBeRevertedBefore(undo, end))))
+                        && !(mayForwardedMoveProtect()
+                                && mayHaveCutover(junkListing, getMove(), undo -> mayBeLastBeforeMove(undo) && mayBeRevertedBefore(undo, end))))
                 || mustBeClearedByEarlierVersion()
                 || mustHaveCutover(
                         junkListing,
                         deletion,
                         undo -> usesVersion3(undo) && mustRepair(undo) && !mayBeRevertedBefore(undo, end));
+    }
+
+    private boolean mayBeLastBeforeMove(UndoHistory undo) {
+        return timelines.getLowestGeneration(getMove()) <= undo.generation();
+    }
+
+    /** A forwarded move protects no message that was opened before the last cutover moved it. */
+    private boolean mayForwardedMoveProtect() {
+        return mayMoveUnderVersion3() && writes.subList(0, moveIndex).stream().noneMatch(write -> mustOpen(write) && hasAtMostOneCutoverBeforeMove(write));
+    }
+
+    /** Returns whether {@code write} got its UID in Junk, and at most one cutover lies between that listing and the move. */
+    private boolean hasAtMostOneCutoverBeforeMove(Write write) {
+        Interval listing = findJunkListing(write);
+        return listing != null && !mayHaveCutover(listing, getMove(), undo -> undo.generation() != timelines.getHighestGeneration(getMove()));
     }
 
     /** Rule 4: the cutover of a reverted undo leaves the return folder as it is. */
@@ -255,7 +270,7 @@ record ProtectedDeletion(
     /** Rule 6: the first fetch of the body, if it comes after {@code gain}, makes the message keep {@code \Seen}. */
     private boolean mayFetchBodyAfter(Write gain) {
         return hasVersion3Commit()
-                && !hasBodyState(gain, Write.BodyState.FETCHED_ALONE)
+                && !mayFollowBodyFetch(gain)
                 && !hasBodyState(List.copyOf(email.writes()).get(writes.size()), Write.BodyState.NOT_SHOWN);
     }
 
@@ -272,7 +287,7 @@ record ProtectedDeletion(
 
     /** Returns whether {@code write} may open the message, as rule 6 defines it. */
     private boolean mayOpen(Write write) {
-        if (write.verb() != Write.Verb.ADD_FLAG || !write.argument().equals(SEEN) || write.targetCount() != 1) {
+        if (!addsSeenAlone(write)) {
             return false;
         }
         Write next = email.writes().stream()
@@ -283,10 +298,25 @@ record ProtectedDeletion(
                 .orElseThrow();
         long earliestNanos = write.interval().startNanos()
                 + MIN_READING_TIME.minus(MAX_CLUSTER_TIME_ERROR).toNanos();
-        return hasBodyState(write, Write.BodyState.FETCHED_ALONE)
+        return mayFollowBodyFetch(write)
                 || (mayUseVersion2()
                         && next.getApplyInterval().endNanos() >= earliestNanos
                         && !hasBodyState(next, Write.BodyState.NOT_SHOWN));
+    }
+
+    /** Only an earlier cutover proves that the cluster had rules version 3 at {@code write}. */
+    private boolean mustOpen(Write write) {
+        return addsSeenAlone(write)
+                && hasBodyState(write, Write.BodyState.JUST_FETCHED_ALONE)
+                && hasCommit(commit -> commit.precedes(write.interval()), ProtectedDeletion::usesVersion3);
+    }
+
+    private static boolean addsSeenAlone(Write write) {
+        return write.verb() == Write.Verb.ADD_FLAG && write.argument().equals(SEEN) && write.targetCount() == 1;
+    }
+
+    private static boolean mayFollowBodyFetch(Write write) {
+        return hasBodyState(write, Write.BodyState.FETCHED_ALONE) || hasBodyState(write, Write.BodyState.JUST_FETCHED_ALONE);
     }
 
     /** Rule 12: the time until the deletion counts only in version 2, which no verb has unless an undo had it. */

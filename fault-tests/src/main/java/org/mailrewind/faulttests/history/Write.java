@@ -32,7 +32,9 @@ public record Write(
         NOT_SHOWN,
         POSSIBLY_SHOWN,
         /** The latest body fetch of the write's session in that folder may have returned this body alone. */
-        FETCHED_ALONE
+        FETCHED_ALONE,
+        /** That fetch did so, less than a minute before the write's end and since the session's last {@code SELECT}. */
+        JUST_FETCHED_ALONE
     }
 
     public enum Verb {

@@ -51,11 +51,16 @@ final class ImapClient implements Closeable {
     private static final Pattern UID_NEXT = Pattern.compile("\\[UIDNEXT (\\d+)]");
     private static final Pattern HIGHEST_MOD_SEQ = Pattern.compile("\\[HIGHESTMODSEQ (\\d+)]");
     private static final Pattern FOLDER_NAME = Pattern.compile(" \"?([^ \"]+)\"?$");
+    private static final Duration MAX_BODY_FETCH_AGE = Duration.ofMinutes(1);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Frontend frontend;
     private final LineConnection connection;
     private String selectedFolder = "";
+
+    /** The latest listing with bodies since the last SELECT. */
+    private @Nullable Listing lastBodyListing;
+
     private long uidValidity;
     private int tagCounter;
     private long lastReplyNanos;
@@ -190,8 +195,18 @@ final class ImapClient implements Closeable {
         Listing listing = new Listing(folder, frontend.name(), interval, uidValidity, uidNext, quiescent, messages);
         if (bodyFetches != null) {
             bodyFetches.recordSuccess(listing);
+            lastBodyListing = listing;
         }
         return listing;
+    }
+
+    /** Returns whether adding {@code \Seen} to {@code uid} alone opens its message (undo rule 6). */
+    boolean hasJustFetchedBody(long uid) {
+        return lastBodyListing != null
+                && lastBodyListing.messages().size() == 1
+                && lastBodyListing.messages().getFirst().uid() == uid
+                && lastBodyListing.messages().getFirst().bodyChecksum() != null
+                && System.nanoTime() - lastBodyListing.interval().startNanos() < MAX_BODY_FETCH_AGE.toNanos();
     }
 
     /** Reads the attachment of the notice with {@code uid} in INBOX. */
@@ -235,6 +250,7 @@ final class ImapClient implements Closeable {
                 requireOk("SELECT " + folder + parameters).responses();
         String text = responses.toString();
         selectedFolder = folder;
+        lastBodyListing = null;
         uidValidity = Long.parseLong(extractGroup(UID_VALIDITY, text));
         Matcher modSeq = HIGHEST_MOD_SEQ.matcher(text);
         return new Selection(

@@ -43,6 +43,11 @@ final class MailboxReader implements Closeable {
         return session;
     }
 
+    boolean hasJustFetchedBody(Frontend frontend, long uid) {
+        ImapClient session = sessions.get(frontend);
+        return session != null && session.hasJustFetchedBody(uid);
+    }
+
     void closeSession(Frontend frontend) {
         Optional.ofNullable(sessions.remove(frontend)).ifPresent(ImapClient::close);
     }

@@ -186,6 +186,35 @@ class CheckerTest {
         assertReturn(true, 90, "gen4");
     }
 
+    @ParameterizedTest
+    @CsvSource({"35,JUST_FETCHED_ALONE,false", "55,JUST_FETCHED_ALONE,false", "35,POSSIBLY_SHOWN,true"})
+    void forwardedMoveMustProtectReadMailExactlyIfItIsUnopened(long seenStart, Write.BodyState bodyState, boolean isReturned) {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        addWrite(Write.Verb.ADD_FLAG, "\\Seen", seenStart, Outcome.ACKNOWLEDGED);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(25, 27), bodyState)));
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addMoveFromJunk(60);
+        addDeletion(70);
+        assertReturn(isReturned, 90, "gen4");
+    }
+
+    /** A return folder would keep the \Seen that the message had before the cutovers, and a pending return removes it. */
+    @Test
+    void forwardedMoveSetsNoReturnFolderIfOnlyAnEarlierUndoIsReverted() {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addWrite(Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        addUndo(30, new Repair(Repair.Kind.FULL), 3);
+        addUndo(50, new Repair(Repair.Kind.REVERT), 3);
+        addUndo(70, new Repair(Repair.Kind.FULL), 3);
+        addMoveFromJunk(90);
+        addDeletion(100);
+        assertReturn(true, 120, "gen6");
+        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen"))).isFalse();
+    }
+
     @Test
     void removalOfPossiblyOpenedMailMayHold() {
         moveOutOfJunk();
