@@ -100,7 +100,8 @@ public final class PendingReturns {
         for (NamedMessage named : verb.getMessagesList()) {
             if (named.hasPendingReturn()) {
                 loadRecordedEntry(named.getMessageId(), named.getPendingReturn());
-                named.getGroupMessagesList().forEach(other -> loadRecordedEntry(other.getMessageId(), other.getPendingReturn()));
+                named.getGroupMessagesList()
+                        .forEach(other -> loadRecordedEntry(other.getMessageId(), other.getPendingReturn()));
             }
         }
     }
@@ -197,7 +198,8 @@ public final class PendingReturns {
         return UndoRules.isOutsideObservedFolder(message, named)
                 && !named.getObservedFolder().equals(FolderNames.INBOX)
                 && !FolderNames.isJunkOrTrash(message.folder())
-                && !InteractionFlags.hasAny(message, lastUndo, InteractionFlags.OPENED | InteractionFlags.OPENED_WITH_RETIRED_UID);
+                && !InteractionFlags.hasAny(
+                        message, lastUndo, InteractionFlags.OPENED | InteractionFlags.OPENED_WITH_RETIRED_UID);
     }
 
     private static boolean isOpening(SetFlags setFlags) {

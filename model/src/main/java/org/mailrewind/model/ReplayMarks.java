@@ -104,11 +104,10 @@ public final class ReplayMarks {
             return;
         }
         CopyGroup copyGroup = findCopyGroup(id);
-        List<MessageId> ids = copyGroup == null || copyGroup.isOriginal(id) ? List.of(id) : copyGroup.messageIds.reversed();
-        List<Message> group = ids.stream()
-                .map(state::getMessage)
-                .filter(Objects::nonNull)
-                .toList();
+        List<MessageId> ids =
+                copyGroup == null || copyGroup.isOriginal(id) ? List.of(id) : copyGroup.messageIds.reversed();
+        List<Message> group =
+                ids.stream().map(state::getMessage).filter(Objects::nonNull).toList();
         target.addGroup(group);
         if (target.getEntry(id).getFolder().isEmpty()) {
             target.setFolder(id, folder);
@@ -229,7 +228,11 @@ public final class ReplayMarks {
     List<CopyGroup> listCopyGroups(List<NamedMessage> messages) {
         return copyGroupsByMessage.isEmpty()
                 ? List.of()
-                : messages.stream().map(named -> findCopyGroup(new MessageId(named.getMessageId()))).filter(Objects::nonNull).distinct().toList();
+                : messages.stream()
+                        .map(named -> findCopyGroup(new MessageId(named.getMessageId())))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
     }
 
     void recordRefusedRemoval(MessageId id) {

@@ -352,7 +352,9 @@ public final class VerbApplier {
     /** Applies the effects that an opening has whether or not {@code message} is displaced. The caller stores the result. */
     private Message recordOpening(Message message, NamedMessage named) {
         marks.listCopyGroupIds(message.id()).forEach(marks.returnFolders::remove);
-        return named.getHasRetiredUid() ? InteractionFlags.add(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID) : message;
+        return named.getHasRetiredUid()
+                ? InteractionFlags.add(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
+                : message;
     }
 
     /** @param flags the message's flags after the verb, unless rule 6 skips it */
@@ -402,7 +404,8 @@ public final class VerbApplier {
     /** Rule 6: removes each copy that was kept from its removal as the last of a group in which another message remains again. */
     private void removeRedundantCopies(CopyGroup group) {
         for (MessageId copyId : List.copyOf(group.returnFoldersByRemovedCopy.keySet())) {
-            if (protectRemainingMessage(group, copyId, Objects.requireNonNull(group.returnFoldersByRemovedCopy.get(copyId)))) {
+            if (protectRemainingMessage(
+                    group, copyId, Objects.requireNonNull(group.returnFoldersByRemovedCopy.get(copyId)))) {
                 group.returnFoldersByRemovedCopy.remove(copyId);
                 recordDeletion(Objects.requireNonNull(state.getMessage(copyId)));
                 removeMessage(copyId);
@@ -467,8 +470,10 @@ public final class VerbApplier {
 
     /** Rule 4: a forwarded verb after a reverted undo sets a return folder, because a later Cutover can list it. */
     private NamedMessage clearRevertedForwarding(Message message, NamedMessage named) {
-        return named.getUnderVersion3() && isReverted.test(state.getLastUndo())
-                && !InteractionFlags.hasAny(message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
+        return named.getUnderVersion3()
+                        && isReverted.test(state.getLastUndo())
+                        && !InteractionFlags.hasAny(
+                                message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
                 ? named.toBuilder().clearForwarded().build()
                 : named;
     }
@@ -553,7 +558,9 @@ public final class VerbApplier {
 
     /** Gives a moved message the opening that {@code change} records, if it was opened on this timeline too. */
     private void retainOpening(ChangeRecord change, long undo) {
-        Message message = change.getAfter().getInteractionFlags() == 0 ? null : state.getMessage(new MessageId(change.getMessageId()));
+        Message message = change.getAfter().getInteractionFlags() == 0
+                ? null
+                : state.getMessage(new MessageId(change.getMessageId()));
         if (message != null && InteractionFlags.hasAny(message, state.getLastUndo(), InteractionFlags.OPENED)) {
             state.putMessage(InteractionFlags.add(message, undo, InteractionFlags.OPENED_WITH_RETIRED_UID));
         }

@@ -55,10 +55,12 @@ final class ChangedVerdicts {
      *
      * @param isUnfilterable the open repair could not evaluate the delivery, which is then added in any case
      */
-    void addDelivery(EmailId emailId, Deliver deliver, Verdict newVerdict, boolean isUnfilterable, Divergence divergence) {
+    void addDelivery(
+            EmailId emailId, Deliver deliver, Verdict newVerdict, boolean isUnfilterable, Divergence divergence) {
         Entry entry = new Entry(deliver.getFoldersList(), divergence.getDeliveredFolders());
         entry.isUnfilterable = isUnfilterable;
-        if (!isUnfilterable && entry.oldFolder.equals(entry.newFolder)
+        if (!isUnfilterable
+                && entry.oldFolder.equals(entry.newFolder)
                 && getFirstTarget(deliver.getVerdict()).equals(getFirstTarget(newVerdict))
                 && !entriesByEmailId.containsKey(emailId.value())
                 && divergence.getTouchedMessages().stream()

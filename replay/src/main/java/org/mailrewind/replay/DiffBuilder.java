@@ -178,7 +178,8 @@ final class DiffBuilder {
         if (kind != ChangeKind.CHANGE_KIND_REMOVED) {
             String folder = Objects.requireNonNull(message.resolveRepairedFolder()).name;
             long interactionFlags = kind == ChangeKind.CHANGE_KIND_MOVED && rulesVersion.isAtLeast(RulesVersion.V3)
-                    ? InteractionFlags.computeAfterMove(message.repairedInteractionFlags, divergence.getLastUndo(), undo)
+                    ? InteractionFlags.computeAfterMove(
+                            message.repairedInteractionFlags, divergence.getLastUndo(), undo)
                     : 0;
             change.setAfter(createImage(folder, message.repairedFlags, message.isClientObserved, interactionFlags));
         }
@@ -195,8 +196,12 @@ final class DiffBuilder {
     }
 
     /** @param interactionFlags only those that the cutover does not expire */
-    private static MessageImage createImage(String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
-        MessageImage.Builder image = MessageImage.newBuilder().setFolder(folder).setClientObserved(isClientObserved).setInteractionFlags(interactionFlags);
+    private static MessageImage createImage(
+            String folder, FlagSet flags, boolean isClientObserved, long interactionFlags) {
+        MessageImage.Builder image = MessageImage.newBuilder()
+                .setFolder(folder)
+                .setClientObserved(isClientObserved)
+                .setInteractionFlags(interactionFlags);
         if (!Flags.isEmpty(flags)) {
             image.setFlags(flags);
         }

@@ -237,7 +237,8 @@ public final class MailboxReplay {
                 }
             } catch (UnfilterableEmailException _) {
                 verdict = findEarlierVerdict(delivery, Long.MAX_VALUE);
-                isUnfilterableNow = filterUndo == open.undo() || getUndo(repairs.findRescanning(position, Long.MAX_VALUE)) == open.undo();
+                isUnfilterableNow = filterUndo == open.undo()
+                        || getUndo(repairs.findRescanning(position, Long.MAX_VALUE)) == open.undo();
             }
             long decidingUndo = Math.max(filterUndo, rescanned == null ? 0 : rescanned.undo());
             if (layout.repairedFolders.size() >= FolderNames.FILTER_FOLDER_LIMIT
@@ -257,7 +258,9 @@ public final class MailboxReplay {
         } else if (!delivery.isDuplicate() && (isVersion3 || repairs.hasVersion3(filtering))) {
             filter.ignoreRepeat(delivery);
         }
-        if (isUnfilterableNow || !verdict.equals(delivery.getVerdict()) || !fastPath.matchesLiveOutcome(outline, delivery)) {
+        if (isUnfilterableNow
+                || !verdict.equals(delivery.getVerdict())
+                || !fastPath.matchesLiveOutcome(outline, delivery)) {
             HistoryRecord record = outline.parseRecord();
             applyDelivery(record, emailId, verdict, isFilteredNow, isUnfilterableNow);
             if (!isRepeat && record.getVerb().getDeliver().getFoldersCount() == 1) {
@@ -330,7 +333,8 @@ public final class MailboxReplay {
         return null;
     }
 
-    private void applyDelivery(HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow, boolean isUnfilterableNow) {
+    private void applyDelivery(
+            HistoryRecord record, EmailId emailId, Verdict verdict, boolean isFilteredNow, boolean isUnfilterableNow) {
         Deliver deliver = record.getVerb().getDeliver();
         List<MessageImages> images = loadBeforeImages(record);
         applier.applyDelivery(record, verdict, repairs.getRulesVersion(record.getPosition()));

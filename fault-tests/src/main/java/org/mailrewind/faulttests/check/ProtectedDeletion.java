@@ -180,7 +180,10 @@ record ProtectedDeletion(
     private boolean mustLoseReturnFolder(Interval end) {
         return (mustBeForwarded()
                         && !(mayForwardedMoveProtect()
-                                && mayHaveCutover(junkListing, getMove(), undo -> mayBeLastBeforeMove(undo) && mayBeRevertedBefore(undo, end))))
+                                && mayHaveCutover(
+                                        junkListing,
+                                        getMove(),
+                                        undo -> mayBeLastBeforeMove(undo) && mayBeRevertedBefore(undo, end))))
                 || mustBeClearedByEarlierVersion()
                 || mustHaveCutover(
                         junkListing,
@@ -194,13 +197,17 @@ record ProtectedDeletion(
 
     /** A forwarded move protects no message that was opened before the last cutover moved it. */
     private boolean mayForwardedMoveProtect() {
-        return mayMoveUnderVersion3() && writes.subList(0, moveIndex).stream().noneMatch(write -> mustOpen(write) && hasAtMostOneCutoverBeforeMove(write));
+        return mayMoveUnderVersion3()
+                && writes.subList(0, moveIndex).stream()
+                        .noneMatch(write -> mustOpen(write) && hasAtMostOneCutoverBeforeMove(write));
     }
 
     /** Returns whether {@code write} got its UID in Junk, and at most one cutover lies between that listing and the move. */
     private boolean hasAtMostOneCutoverBeforeMove(Write write) {
         Interval listing = findJunkListing(write);
-        return listing != null && !mayHaveCutover(listing, getMove(), undo -> undo.generation() != timelines.getHighestGeneration(getMove()));
+        return listing != null
+                && !mayHaveCutover(
+                        listing, getMove(), undo -> undo.generation() != timelines.getHighestGeneration(getMove()));
     }
 
     /** Rule 4: the cutover of a reverted undo leaves the return folder as it is. */
@@ -316,7 +323,8 @@ record ProtectedDeletion(
     }
 
     private static boolean mayFollowBodyFetch(Write write) {
-        return hasBodyState(write, Write.BodyState.FETCHED_ALONE) || hasBodyState(write, Write.BodyState.JUST_FETCHED_ALONE);
+        return hasBodyState(write, Write.BodyState.FETCHED_ALONE)
+                || hasBodyState(write, Write.BodyState.JUST_FETCHED_ALONE);
     }
 
     /** Rule 12: the time until the deletion counts only in version 2, which no verb has unless an undo had it. */

@@ -141,7 +141,9 @@ final class MailboxUser implements Closeable {
 
     private Write.BodyState getBodyState(Frontend frontend, Location target, Write write) {
         if (Set.of(target.subject()).equals(lastFetchedBodies.get(new SessionFolder(frontend, target.folder())))) {
-            return reader.hasJustFetchedBody(frontend, target.uid()) ? Write.BodyState.JUST_FETCHED_ALONE : Write.BodyState.FETCHED_ALONE;
+            return reader.hasJustFetchedBody(frontend, target.uid())
+                    ? Write.BodyState.JUST_FETCHED_ALONE
+                    : Write.BodyState.FETCHED_ALONE;
         }
         return write.outcome() == Outcome.UNKNOWN || history.bodyFetches().mayHaveShown(target.subject())
                 ? Write.BodyState.POSSIBLY_SHOWN

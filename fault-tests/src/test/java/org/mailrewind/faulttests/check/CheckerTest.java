@@ -188,7 +188,8 @@ class CheckerTest {
 
     @ParameterizedTest
     @CsvSource({"35,JUST_FETCHED_ALONE,false", "55,JUST_FETCHED_ALONE,false", "35,POSSIBLY_SHOWN,true"})
-    void forwardedMoveMustProtectReadMailExactlyIfItIsUnopened(long seenStart, Write.BodyState bodyState, boolean isReturned) {
+    void forwardedMoveMustProtectReadMailExactlyIfItIsUnopened(
+            long seenStart, Write.BodyState bodyState, boolean isReturned) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addUndo(10, new Repair(Repair.Kind.FULL), 3);
         addWrite(Write.Verb.ADD_FLAG, "\\Seen", seenStart, Outcome.ACKNOWLEDGED);
@@ -212,7 +213,8 @@ class CheckerTest {
         addMoveFromJunk(90);
         addDeletion(100);
         assertReturn(true, 120, "gen6");
-        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen"))).isFalse();
+        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
+                .isFalse();
     }
 
     @Test

@@ -102,7 +102,10 @@ final class ReturnFolders {
         return table.listGroup(row.getGroupId()).stream()
                 .filter(id -> !id.equals(messageId) && mailbox.getMessage(id) != null)
                 .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT)
-                .map(id -> GroupMessage.newBuilder().setMessageId(id.value()).setPendingReturn(Objects.requireNonNull(table.findRow(id))).build())
+                .map(id -> GroupMessage.newBuilder()
+                        .setMessageId(id.value())
+                        .setPendingReturn(Objects.requireNonNull(table.findRow(id)))
+                        .build())
                 .toList();
     }
 

@@ -72,7 +72,13 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                                 selected.message().id()))
                         .addAllDeletedGroupMessageIds(deletedIdsByLastId.getOrDefault(
                                 selected.message().id(), List.of()))
-                        .addAllGroupMessages(verb.getSetFlags().getBodyFetched() ? new ReturnFolders(this).listOtherMessages(entry, selected.message().id()) : List.of())
+                        .addAllGroupMessages(
+                                verb.getSetFlags().getBodyFetched()
+                                        ? new ReturnFolders(this)
+                                                .listOtherMessages(
+                                                        entry,
+                                                        selected.message().id())
+                                        : List.of())
                         .build();
             }
             verb.addMessages(named);

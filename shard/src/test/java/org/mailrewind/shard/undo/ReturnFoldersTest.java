@@ -500,7 +500,8 @@ class ReturnFoldersTest extends UndoFixture {
 
     /** Opens the message with UID 1. */
     private MailboxRequest.Builder createOpening(String folder) {
-        MailboxRequest.Builder request = Requests.addFlags(Requests.select(getFolderId(folder), UidSet.of(1)), "\\Seen");
+        MailboxRequest.Builder request =
+                Requests.addFlags(Requests.select(getFolderId(folder), UidSet.of(1)), "\\Seen");
         request.getStoreFlagsBuilder().setBodyFetched(true);
         return request;
     }

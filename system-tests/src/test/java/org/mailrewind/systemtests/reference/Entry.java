@@ -25,7 +25,7 @@ public record Entry(
         List<Named> messages,
         Set<MessageKey> skipped,
         Map<MessageKey, List<MessageKey>> lastInGroups,
- List<MessageKey> openedGroup) {
+        List<MessageKey> openedGroup) {
 
     /**
      * A verb's reference to a message.

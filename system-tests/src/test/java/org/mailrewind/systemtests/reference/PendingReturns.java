@@ -36,8 +36,7 @@ public final class PendingReturns {
                 case Verb.Move(String destination) -> applyTransfer(message, destination);
                 case Verb.Copy(String destination) -> applyCopy(message, destination, copyKey);
                 case Verb.Append append -> applyCopy(message, append.folder(), copyKey);
-                case Verb.SetFlags write
-                when write.isOpening() -> returns.remove(message.key());
+                case Verb.SetFlags write when write.isOpening() -> returns.remove(message.key());
                 default -> {}
             }
         }
@@ -93,7 +92,9 @@ public final class PendingReturns {
     }
 
     List<MessageKey> listExistingInGroup(MessageKey key) {
-        return listOthersInGroup(key, List.of()).stream().filter(timeline.messages::containsKey).toList();
+        return listOthersInGroup(key, List.of()).stream()
+                .filter(timeline.messages::containsKey)
+                .toList();
     }
 
     /** Returns the sources of forwarded copies that a live deletion of {@code messages} skips, because no copy remains. */

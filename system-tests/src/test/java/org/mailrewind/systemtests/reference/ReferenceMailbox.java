@@ -298,7 +298,8 @@ public final class ReferenceMailbox {
                 rulesVersion,
                 Set.copyOf(repaired.returnFolders.keySet()),
                 outcome.changes().keySet().stream()
-                        .filter(key -> outcome.changes().get(key).getKind().equals("moved") && repaired.isOpenedWhileDisplaced(key))
+                        .filter(key -> outcome.changes().get(key).getKind().equals("moved")
+                                && repaired.isOpenedWhileDisplaced(key))
                         .collect(Collectors.toSet()),
                 Set.copyOf((repaired.deleted ? hiddenContents.messages() : repaired.messages).keySet()),
                 outcome.changes().entrySet().stream()
@@ -332,7 +333,10 @@ public final class ReferenceMailbox {
                 messages,
                 new TreeSet<>(),
                 new TreeMap<>(),
-                verb instanceof Verb.SetFlags write && write.isOpening() ? live.pendingReturns.listExistingInGroup(messages.getFirst().key()) : List.of()));
+                verb instanceof Verb.SetFlags write && write.isOpening()
+                        ? live.pendingReturns.listExistingInGroup(
+                                messages.getFirst().key())
+                        : List.of()));
         return history.getLast();
     }
 

@@ -270,7 +270,8 @@ final class Timeline {
             }
         }
         for (MessageKey key : List.copyOf(removedLastCopies)) {
-            if (listGroup(key).stream().anyMatch(entry::namesMessage) && protectOtherMessage(key, deletedLastCopies.get(key))) {
+            if (listGroup(key).stream().anyMatch(entry::namesMessage)
+                    && protectOtherMessage(key, deletedLastCopies.get(key))) {
                 deletedEmails.add(messages.get(key).emailId());
                 removeMessage(key);
                 removedLastCopies.remove(key);
@@ -313,7 +314,9 @@ final class Timeline {
                                             messages.get(key).emailId())));
         }
         spares.removeAll(cutover.liveMessages());
-        originals.values().retainAll(returnFolders.keySet().stream().map(originals::get).collect(Collectors.toSet()));
+        originals
+                .values()
+                .retainAll(returnFolders.keySet().stream().map(originals::get).collect(Collectors.toSet()));
         deletedLastCopies.clear();
         removedLastCopies.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
@@ -326,9 +329,8 @@ final class Timeline {
 
     private void addPendingReturn(MessageKey listedKey) {
         var pending = new PendingReturns.Return(lastUndo, returnFolders.get(listedKey));
-        List<MessageKey> group = (isGroupCopy(listedKey) ? listGroup(listedKey) : List.of(listedKey)).stream()
-                .filter(messages::containsKey)
-                .toList();
+        List<MessageKey> group = (isGroupCopy(listedKey) ? listGroup(listedKey) : List.of(listedKey))
+                .stream().filter(messages::containsKey).toList();
         long groupId = group.stream()
                 .map(pendingReturns.groupIds::get)
                 .filter(Objects::nonNull)
@@ -594,7 +596,9 @@ final class Timeline {
     /** Rule 4: gives {@code key} the return folder that results from moving {@code source} to {@code destination}. */
     private void setReturnFolder(MessageKey key, Named source, String destination) {
         boolean setsNone = source.forwardingVersion() >= 2
-                && !(source.forwardingVersion() >= 3 && revertedUndos.contains(lastUndo) && !openedBeforeForwarding.contains(source.key()))
+                && !(source.forwardingVersion() >= 3
+                        && revertedUndos.contains(lastUndo)
+                        && !openedBeforeForwarding.contains(source.key()))
                 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
                 source.key(), setsNone ? null : getPlacement(source).folder());
@@ -662,7 +666,9 @@ final class Timeline {
 
     /** Returns the group of {@code key}, newest first. */
     private List<MessageKey> listGroup(MessageKey key) {
-        return originals.reversed().keySet().stream().filter(other -> originals.get(other).equals(originals.get(key))).toList();
+        return originals.reversed().keySet().stream()
+                .filter(other -> originals.get(other).equals(originals.get(key)))
+                .toList();
     }
 
     private boolean isProtected(Named message) {

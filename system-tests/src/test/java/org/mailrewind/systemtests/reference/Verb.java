@@ -48,7 +48,10 @@ public sealed interface Verb {
         }
 
         boolean isOpening() {
-            return bodyFetched && operation != FlagOperation.REMOVE && flags.contains(Placement.SEEN) && !flags.contains(Placement.DELETED);
+            return bodyFetched
+                    && operation != FlagOperation.REMOVE
+                    && flags.contains(Placement.SEEN)
+                    && !flags.contains(Placement.DELETED);
         }
     }
 
