@@ -209,9 +209,9 @@ class CheckerTest {
         addUndo(10, new Repair(Repair.Kind.FULL), 3);
         addUndo(30, new Repair(Repair.Kind.FULL), 3);
         addUndo(50, new Repair(Repair.Kind.REVERT), 3);
-        addUndo(70, new Repair(Repair.Kind.FULL), 3);
-        addMoveFromJunk(90);
-        addDeletion(100);
+        addMoveFromJunk(70);
+        addDeletion(80);
+        addUndo(100, new Repair(Repair.Kind.FULL), 3);
         assertReturn(true, 120, "gen6");
         assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
                 .isFalse();
