@@ -58,7 +58,7 @@ final class ReturnFolders {
             if (last.mayReturn()) {
                 returning.put(last.id(), last.row());
             } else {
-                deletedIdsByLastId.put(last.id(), listDeletedCopyIds(last.row(), selectedIds));
+                deletedIdsByLastId.put(last.id(), listDeletedCopyIds(last, selectedIds));
             }
         }
         if (!returning.isEmpty()) {
@@ -146,14 +146,14 @@ final class ReturnFolders {
                 .listGroup(row.getGroupId()).stream()
                         .filter(id -> !removedIds.contains(id))
                         .map(mailbox::getMessage)
-                        .anyMatch(copy -> copy != null && !PendingReturns.isBeingDeleted(copy, row.getFolder()));
+                        .anyMatch(copy -> copy != null && PendingReturns.isRemaining(copy, Objects.requireNonNull(log.findPendingReturn(copy.id())), row.getFolder()));
     }
 
     /** Replay tracks each of these messages if it remains on its timeline, since it then differs from the live one. */
-    private List<Long> listDeletedCopyIds(PendingReturn row, Set<MessageId> removedIds) {
+    private List<Long> listDeletedCopyIds(Candidate last, Set<MessageId> removedIds) {
         return new ReturnFolderTable(mailbox)
-                .listGroup(row.getGroupId()).stream()
-                        .filter(id -> !removedIds.contains(id) && isDeleted(id))
+                .listGroup(last.row().getGroupId()).stream()
+                        .filter(id -> !id.equals(last.id()) && (removedIds.contains(id) || isDeleted(id)))
                         .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT)
                         .map(MessageId::value)
                         .toList();

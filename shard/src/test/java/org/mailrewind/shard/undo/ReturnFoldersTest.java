@@ -486,6 +486,35 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Archive", "INBOX"})
+    void copyFromTrashWithoutAPendingReturnCountsAsRemainingOnlyInInbox(String destination) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        call(Requests.copy(selectAll(TRASH), "Trash"));
+        call(Requests.move(selectAll("Trash"), destination));
+        runUndo(createFilterRepair("keep;"));
+
+        List.of(TRASH, "Archive").forEach(this::emptyFolder);
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void redoRestoresOneOfTwoMessagesThatOneExpungeRemoved() {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        call(Requests.copy(selectAll(TRASH), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        call(Requests.addFlags(Requests.select(getFolderId(TRASH), UidSet.of(2)), "\\Deleted"));
+        emptyFolder(TRASH);
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

@@ -20,6 +20,10 @@ public final class PendingReturns {
 
     final Map<MessageKey, Return> returns = new HashMap<>();
     final Map<MessageKey, Long> groupIds = new HashMap<>();
+
+    /** The copies that were made in a disposal folder, and their copies. */
+    private final Set<MessageKey> disposalCopies = new TreeSet<>();
+
     private final Timeline timeline;
 
     PendingReturns(Timeline timeline) {
@@ -45,6 +49,8 @@ public final class PendingReturns {
     /** Makes this the live timeline's state, in place of {@code previous}. */
     void replaceLive(PendingReturns previous, long undo) {
         groupIds.putAll(previous.groupIds);
+        disposalCopies.removeAll(previous.groupIds.keySet());
+        disposalCopies.addAll(previous.disposalCopies);
         returns.replaceAll((key, pending) -> {
             Return earlier = previous.returns.get(key);
             return earlier != null && earlier.folder().equals(pending.folder())
@@ -64,8 +70,17 @@ public final class PendingReturns {
         Map<Long, MessageKey> lastByGroup = new HashMap<>();
         removed.stream().filter(groupIds::containsKey).forEach(key -> lastByGroup.put(groupIds.get(key), key));
         removed.stream().filter(this::mayReturn).forEach(key -> lastByGroup.put(groupIds.get(key), key));
-        lastByGroup.values().removeIf(key -> hasRemainingMessage(listOthersInGroup(key, removed), key));
+        lastByGroup.values().removeIf(key -> hasRemainingMessageLive(key, removed));
         return new TreeSet<>(lastByGroup.values());
+    }
+
+    private boolean hasRemainingMessageLive(MessageKey key, List<MessageKey> excluded) {
+        List<String> returnFolders = List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
+        List<MessageKey> others = listExistingInGroup(key).stream()
+                .filter(other -> !excluded.contains(other))
+                .filter(other -> !disposalCopies.contains(other) || returns.containsKey(other) || returnFolders.contains(timeline.messages.get(other).folder()))
+                .toList();
+        return hasRemainingMessage(others, key);
     }
 
     /** Returns whether one of {@code others} stands in for {@code key}. */
@@ -79,12 +94,12 @@ public final class PendingReturns {
                                 || (pending != null && pending.folder().equals(other.folder()))));
     }
 
-    /** Returns the group's messages that are missing, have \Deleted, or are in Junk or Trash, except {@code removed}. */
+    /** Returns the group's other messages that are missing or {@code removed}, have \Deleted, or are in Junk or Trash. */
     List<MessageKey> listDeletedInGroup(MessageKey key, List<MessageKey> removed) {
-        return listOthersInGroup(key, removed).stream()
+        return listOthersInGroup(key, List.of(key)).stream()
                 .filter(otherKey -> {
                     Placement other = timeline.messages.get(otherKey);
-                    return other == null
+                    return other == null || removed.contains(otherKey)
                             || other.flags().contains(Placement.DELETED)
                             || List.of("Junk", "Trash").contains(other.folder());
                 })
@@ -105,7 +120,7 @@ public final class PendingReturns {
                 .map(Named::key)
                 .filter(key -> returns.containsKey(key)
                         && timeline.isCopiedWhileDisplaced(key)
-                        && !hasRemainingMessage(listOthersInGroup(key, moved), key))
+                        && !hasRemainingMessageLive(key, moved))
                 .toList();
     }
 
@@ -123,6 +138,9 @@ public final class PendingReturns {
     void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
         groupIds.compute(copyKey, (_, _) -> groupIds.get(sourceKey));
         returns.compute(copyKey, (_, _) -> returns.get(sourceKey));
+        if (disposalCopies.contains(sourceKey)) {
+            disposalCopies.add(copyKey);
+        }
     }
 
     private List<MessageKey> listOthersInGroup(MessageKey key, List<MessageKey> excluded) {
@@ -137,6 +155,9 @@ public final class PendingReturns {
                 || !DISPOSAL_FOLDERS.contains(destination)
                 || returns.containsKey(source.key())) {
             inheritReturn(source.key(), copyKey);
+        }
+        if (groupIds.containsKey(copyKey) && DISPOSAL_FOLDERS.contains(destination)) {
+            disposalCopies.add(copyKey);
         }
     }
 
