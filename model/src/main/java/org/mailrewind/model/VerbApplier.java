@@ -468,10 +468,10 @@ public final class VerbApplier {
         }
     }
 
-    /** Rule 4: a forwarded verb after a reverted undo sets a return folder, because a later Cutover can list it. */
+    /** Rule 4: a forwarded verb sets a return folder where this timeline cannot be its live one, because a later Cutover can list it. */
     private NamedMessage clearRevertedForwarding(Message message, NamedMessage named) {
         return named.getUnderVersion3()
-                        && isReverted.test(state.getLastUndo())
+                        && (named.getInObservedFolder() || isReverted.test(state.getLastUndo()))
                         && !InteractionFlags.hasAny(
                                 message, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
                 ? named.toBuilder().clearForwarded().build()

@@ -202,19 +202,20 @@ class CheckerTest {
     }
 
     /** A return folder would keep the \Seen that the message had before the cutovers, and a pending return removes it. */
-    @Test
-    void forwardedMoveSetsNoReturnFolderIfOnlyAnEarlierUndoIsReverted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardedMoveAfterARevertSetsAReturnFolderUntilTheNextRepair(boolean precedesRepair) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addWrite(Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
         addUndo(10, new Repair(Repair.Kind.FULL), 3);
         addUndo(30, new Repair(Repair.Kind.FULL), 3);
         addUndo(50, new Repair(Repair.Kind.REVERT), 3);
-        addMoveFromJunk(70);
-        addDeletion(80);
-        addUndo(100, new Repair(Repair.Kind.FULL), 3);
-        assertReturn(true, 120, "gen6");
-        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
-                .isFalse();
+        addUndo(precedesRepair ? 110 : 70, new Repair(Repair.Kind.FULL), 3);
+        addMoveFromJunk(90);
+        addDeletion(100);
+        assertThat(isStateAccepted("INBOX", 130)).isFalse();
+        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6", "\\Seen"))).isEqualTo(precedesRepair);
+        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6"))).isEqualTo(!precedesRepair);
     }
 
     @Test

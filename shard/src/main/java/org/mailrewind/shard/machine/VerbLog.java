@@ -50,6 +50,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .setObservedFolder(selected.observedFolder())
                         .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
                         .setUnderVersion3(isAtLevel3())
+                        .setInObservedFolder(isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }

@@ -31,9 +31,10 @@ public record Entry(
      * A verb's reference to a message.
      *
      * @param forwardingVersion the rules version of the server that forwarded a retired UID, or zero for a current UID
+     * @param liveFolder the folder that held the message live
      */
     public record Named(
-            MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion) {}
+            MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion, String liveFolder) {}
 
     /** The position and the time that the server gave a verb. */
     public record Stamp(long position, long timeMs) {}

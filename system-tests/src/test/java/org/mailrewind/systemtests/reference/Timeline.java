@@ -597,7 +597,7 @@ final class Timeline {
     private void setReturnFolder(MessageKey key, Named source, String destination) {
         boolean setsNone = source.forwardingVersion() >= 2
                 && !(source.forwardingVersion() >= 3
-                        && revertedUndos.contains(lastUndo)
+                        && (revertedUndos.contains(lastUndo) || source.liveFolder().equals(source.observedFolder()))
                         && !openedBeforeForwarding.contains(source.key()))
                 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
