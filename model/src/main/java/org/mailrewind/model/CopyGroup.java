@@ -2,8 +2,10 @@ package org.mailrewind.model;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -13,10 +15,13 @@ final class CopyGroup {
     final List<MessageId> messageIds = new ArrayList<>(2);
 
     /** The return folder of each copy that the user deleted while no other message of the group remained. */
-    final Map<MessageId, String> returnFoldersByDeletedCopy = new HashMap<>(0);
+    final SortedMap<MessageId, String> returnFoldersByDeletedCopy = new TreeMap<>();
 
-    /** The entries that left {@link #returnFoldersByDeletedCopy} because a verb removed their copies live. */
-    final SortedMap<MessageId, String> returnFoldersByRemovedCopy = new TreeMap<>();
+    /** Those of these copies whose last verb was a skipped deletion, each as that deletion would have left it. */
+    final Map<MessageId, Message> deletedCopiesById = new HashMap<>(0);
+
+    /** Those of these copies that a verb has removed live. */
+    final Set<MessageId> removedCopyIds = new HashSet<>(0);
 
     CopyGroup(MessageId originalId) {
         messageIds.add(originalId);

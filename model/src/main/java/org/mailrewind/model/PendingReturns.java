@@ -41,7 +41,9 @@ public final class PendingReturns {
     /** Returns whether {@code copy}, which has {@code entry}, lets the removal of a message with {@code returnFolder} take effect. */
     public static boolean isRemaining(Message copy, PendingReturn entry, String returnFolder) {
         return !isBeingDeleted(copy, returnFolder)
-                && (!entry.getDisposalCopy() || !entry.getFolder().isEmpty() || UndoRules.endsReturnFolder(returnFolder, copy.folder()));
+                && (!entry.getDisposalCopy()
+                        || !entry.getFolder().isEmpty()
+                        || UndoRules.endsReturnFolder(returnFolder, copy.folder()));
     }
 
     /** Returns the entries of the messages that the applied verbs have named, created or listed. */
@@ -80,7 +82,13 @@ public final class PendingReturns {
                         : verb.getAppend().getFolder();
                 PendingReturn source = applyTransfer(named, destination, findMessage, lastUndo);
                 if (!isUnprotectedForwardedCopy(named, source, destination)) {
-                    putCopy(position, index, verb, DisposalFolders.contains(destination, RulesVersion.V3) ? source.toBuilder().setDisposalCopy(true).build() : source);
+                    putCopy(
+                            position,
+                            index,
+                            verb,
+                            DisposalFolders.contains(destination, RulesVersion.V3)
+                                    ? source.toBuilder().setDisposalCopy(true).build()
+                                    : source);
                 }
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);

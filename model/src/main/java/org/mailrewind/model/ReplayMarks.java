@@ -235,10 +235,25 @@ public final class ReplayMarks {
                         .toList();
     }
 
+    /** @param deleted the message as the skipped deletion would have left it */
+    void recordSkippedDeletion(Message deleted, NamedMessage named) {
+        CopyGroup group = findCopyGroup(deleted.id());
+        if (group != null && group.returnFoldersByDeletedCopy.containsKey(deleted.id()) && !named.getForwarded()) {
+            group.deletedCopiesById.put(deleted.id(), deleted);
+        }
+    }
+
+    void clearSkippedDeletion(MessageId id) {
+        CopyGroup group = findCopyGroup(id);
+        if (group != null) {
+            group.deletedCopiesById.remove(id);
+        }
+    }
+
     void recordRefusedRemoval(MessageId id) {
         CopyGroup group = findCopyGroup(id);
         if (group != null && group.returnFoldersByDeletedCopy.containsKey(id)) {
-            group.returnFoldersByRemovedCopy.put(id, group.returnFoldersByDeletedCopy.remove(id));
+            group.removedCopyIds.add(id);
         }
     }
 
@@ -268,7 +283,8 @@ public final class ReplayMarks {
         copyGroupsByMessage.values().retainAll(retained);
         for (CopyGroup group : retained) {
             group.returnFoldersByDeletedCopy.clear();
-            group.returnFoldersByRemovedCopy.clear();
+            group.deletedCopiesById.clear();
+            group.removedCopyIds.clear();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -93,6 +94,9 @@ public final class VerbApplier {
         for (NamedMessage named : record.getVerb().getMessagesList()) {
             MessageId id = new MessageId(named.getMessageId());
             marks.removeSpare(id);
+            if (!record.getVerb().hasFetch()) {
+                marks.clearSkippedDeletion(id);
+            }
             selectVersion(new EmailId(named.getEmailId()));
             if (marks.removeFallback(id)
                     && version.isAtLeast(RulesVersion.V3)
@@ -102,7 +106,7 @@ public final class VerbApplier {
             }
         }
         VerbDefinition.of(record.getVerb().getActionCase()).effect.accept(this, record.getVerb());
-        marks.listCopyGroups(record.getVerb().getMessagesList()).forEach(this::removeRedundantCopies);
+        marks.listCopyGroups(record.getVerb().getMessagesList()).forEach(this::deleteRedundantCopies);
         reinstateSurplusMessages();
     }
 
@@ -363,6 +367,8 @@ public final class VerbApplier {
             recordDeletion(message);
             return protection.replaceFlags(message, named, flags);
         }
+        marks.recordSkippedDeletion(
+                message.withFolder(named.getObservedFolder()).withFlags(flags), named);
         FlagSet keptFlags = Flags.hasAny(message.flags(), Flags.DELETED)
                 ? flags
                 : Flags.withSystemBits(flags, flags.getSystem() & ~Flags.DELETED);
@@ -401,16 +407,23 @@ public final class VerbApplier {
         return false;
     }
 
-    /** Rule 6: removes each copy that was kept from its removal as the last of a group in which another message remains again. */
-    private void removeRedundantCopies(CopyGroup group) {
-        for (MessageId copyId : List.copyOf(group.returnFoldersByRemovedCopy.keySet())) {
-            if (protectRemainingMessage(
-                    group, copyId, Objects.requireNonNull(group.returnFoldersByRemovedCopy.get(copyId)))) {
-                group.returnFoldersByRemovedCopy.remove(copyId);
+    /** Rule 6: deletes each copy that was kept as the last of a group in which another message remains again. */
+    private void deleteRedundantCopies(CopyGroup group) {
+        new TreeMap<>(group.returnFoldersByDeletedCopy).forEach((copyId, returnFolder) -> {
+            boolean isRemoved = group.removedCopyIds.contains(copyId);
+            Message deleted = group.deletedCopiesById.get(copyId);
+            if ((isRemoved || deleted != null) && protectRemainingMessage(group, copyId, returnFolder)) {
+                group.returnFoldersByDeletedCopy.remove(copyId);
                 recordDeletion(Objects.requireNonNull(state.getMessage(copyId)));
-                removeMessage(copyId);
+                if (deleted == null) {
+                    removeMessage(copyId);
+                } else if (state.hasFolder(deleted.folder())) {
+                    state.putMessage(Objects.requireNonNull(state.getMessage(copyId))
+                            .withFolder(deleted.folder())
+                            .withFlags(deleted.flags()));
+                }
             }
-        }
+        });
     }
 
     void copy(Verb verb) {
@@ -457,6 +470,7 @@ public final class VerbApplier {
             boolean isDeletion = DisposalFolders.contains(destination, version);
             message = protection.decideOpening(swapWithSpare(message, named, destination), named);
             if (isDeletion && skipsDeletion(message, named)) {
+                marks.recordSkippedDeletion(message.withFolder(destination), named);
                 state.putMessage(keepFromDeletion(message));
                 continue;
             }

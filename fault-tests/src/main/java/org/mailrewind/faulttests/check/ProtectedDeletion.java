@@ -183,7 +183,8 @@ record ProtectedDeletion(
                                 && mayHaveCutover(
                                         junkListing,
                                         getMove(),
-                                        undo -> mayBeLastBeforeMove(undo) && (!mustRepair(undo) || mayBeRevertedBefore(undo, end)))))
+                                        undo -> mayBeLastBeforeMove(undo)
+                                                && (!mustRepair(undo) || mayBeRevertedBefore(undo, end)))))
                 || mustBeClearedByEarlierVersion()
                 || mustHaveCutover(
                         junkListing,
@@ -220,7 +221,8 @@ record ProtectedDeletion(
 
     /** Under version 3, a forwarded move that finds the message back in Junk sets a return folder, and so does not count. */
     private boolean mayBeForwarded() {
-        return mayHaveCutover(junkListing, getMove(), undo -> mayRepair(undo) && (mayBeLastBeforeMove(undo) || !usesVersion3(undo)));
+        return mayHaveCutover(
+                junkListing, getMove(), undo -> mayRepair(undo) && (mayBeLastBeforeMove(undo) || !usesVersion3(undo)));
     }
 
     private boolean mustBeForwarded() {

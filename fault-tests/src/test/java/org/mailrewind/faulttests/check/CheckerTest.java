@@ -214,7 +214,8 @@ class CheckerTest {
         addMoveFromJunk(90);
         addDeletion(100);
         assertThat(isStateAccepted("INBOX", 130)).isFalse();
-        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6", "\\Seen"))).isEqualTo(precedesRepair);
+        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6", "\\Seen")))
+                .isEqualTo(precedesRepair);
         assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6"))).isEqualTo(!precedesRepair);
     }
 

@@ -146,7 +146,11 @@ final class ReturnFolders {
                 .listGroup(row.getGroupId()).stream()
                         .filter(id -> !removedIds.contains(id))
                         .map(mailbox::getMessage)
-                        .anyMatch(copy -> copy != null && PendingReturns.isRemaining(copy, Objects.requireNonNull(log.findPendingReturn(copy.id())), row.getFolder()));
+                        .anyMatch(copy -> copy != null
+                                && PendingReturns.isRemaining(
+                                        copy,
+                                        Objects.requireNonNull(log.findPendingReturn(copy.id())),
+                                        row.getFolder()));
     }
 
     /** Replay tracks each of these messages if it remains on its timeline, since it then differs from the live one. */

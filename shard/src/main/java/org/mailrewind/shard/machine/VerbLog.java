@@ -50,7 +50,8 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .setObservedFolder(selected.observedFolder())
                         .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
                         .setUnderVersion3(isAtLevel3())
-                        .setInObservedFolder(isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
+                        .setInObservedFolder(
+                                isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }

@@ -527,6 +527,18 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @Test
+    void copyStaysInTrashIfItsSourceLeavesIt() {
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.move(selectAll("Junk"), "Trash"));
+        call(Requests.move(selectAll(TRASH), "Trash"));
+        call(Requests.move(Requests.select(getFolderId("Trash"), UidSet.of(1)), "INBOX"));
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice", "Trash: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

@@ -34,7 +34,12 @@ public record Entry(
      * @param liveFolder the folder that held the message live
      */
     public record Named(
-            MessageKey key, long emailId, String observedFolder, boolean bodyShown, int forwardingVersion, String liveFolder) {}
+            MessageKey key,
+            long emailId,
+            String observedFolder,
+            boolean bodyShown,
+            int forwardingVersion,
+            String liveFolder) {}
 
     /** The position and the time that the server gave a verb. */
     public record Stamp(long position, long timeMs) {}

@@ -75,10 +75,13 @@ public final class PendingReturns {
     }
 
     private boolean hasRemainingMessageLive(MessageKey key, List<MessageKey> excluded) {
-        List<String> returnFolders = List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
+        List<String> returnFolders =
+                List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
         List<MessageKey> others = listExistingInGroup(key).stream()
                 .filter(other -> !excluded.contains(other))
-                .filter(other -> !disposalCopies.contains(other) || returns.containsKey(other) || returnFolders.contains(timeline.messages.get(other).folder()))
+                .filter(other -> !disposalCopies.contains(other)
+                        || returns.containsKey(other)
+                        || returnFolders.contains(timeline.messages.get(other).folder()))
                 .toList();
         return hasRemainingMessage(others, key);
     }
@@ -99,7 +102,8 @@ public final class PendingReturns {
         return listOthersInGroup(key, List.of(key)).stream()
                 .filter(otherKey -> {
                     Placement other = timeline.messages.get(otherKey);
-                    return other == null || removed.contains(otherKey)
+                    return other == null
+                            || removed.contains(otherKey)
                             || other.flags().contains(Placement.DELETED)
                             || List.of("Junk", "Trash").contains(other.folder());
                 })

@@ -138,7 +138,8 @@ public final class ReferenceMailbox {
                 live.messages.get(key).emailId(),
                 observedFolder,
                 bodyShown.contains(key),
-                forwarded && isRecognized ? rulesVersion : 0, live.messages.get(key).folder());
+                forwarded && isRecognized ? rulesVersion : 0,
+                live.messages.get(key).folder());
     }
 
     public Named nameMessage(MessageKey key) {

@@ -81,7 +81,10 @@ final class Timeline {
     private final SequencedMap<MessageKey, MessageKey> originals = new TreeMap<>();
 
     /** The return folder of each copy that was deleted as the last of its group since the last cutover. */
-    private final Map<MessageKey, String> deletedLastCopies = new HashMap<>();
+    private final Map<MessageKey, String> deletedLastCopies = new TreeMap<>();
+
+    /** Those of {@link #deletedLastCopies} whose last verb was a skipped deletion, as it would have left them. */
+    private final Map<MessageKey, Placement> skippedPlacements = new HashMap<>();
 
     /** Those of {@link #deletedLastCopies} that a removal has named and not removed. */
     private final Set<MessageKey> removedLastCopies = new TreeSet<>();
@@ -185,6 +188,9 @@ final class Timeline {
         Set<MessageKey> skipped = new TreeSet<>();
         pendingReturns.applyVerb(entry);
         named.forEach(message -> spares.remove(message.key()));
+        if (!(entry.verb() instanceof Verb.Fetch)) {
+            named.forEach(message -> skippedPlacements.remove(message.key()));
+        }
         namedSecondMessages.clear();
         for (Named message : named) {
             MessageKey key = message.key();
@@ -269,16 +275,25 @@ final class Timeline {
                 addNotice(entry.position());
             }
         }
-        for (MessageKey key : List.copyOf(removedLastCopies)) {
-            if (listGroup(key).stream().anyMatch(entry::namesMessage)
-                    && protectOtherMessage(key, deletedLastCopies.get(key))) {
-                deletedEmails.add(messages.get(key).emailId());
-                removeMessage(key);
-                removedLastCopies.remove(key);
-            }
-        }
+        List.copyOf(deletedLastCopies.keySet()).forEach(key -> deleteIfRedundant(entry, key));
         reinstateSurplus(entry);
         return skipped;
+    }
+
+    /** Rule 6: a kept copy is deleted after all if another message of its group remains after {@code entry}. */
+    private void deleteIfRedundant(Entry entry, MessageKey key) {
+        Placement placement = skippedPlacements.get(key);
+        if ((placement != null || removedLastCopies.contains(key))
+                && listGroup(key).stream().anyMatch(entry::namesMessage)
+                && protectOtherMessage(key, deletedLastCopies.get(key))) {
+            deletedLastCopies.remove(key);
+            deletedEmails.add(messages.get(key).emailId());
+            if (placement == null) {
+                removeMessage(key);
+            } else if (folders.contains(placement.folder())) {
+                messages.put(key, placement);
+            }
+        }
     }
 
     private void cutOver(long position, Verb.Cutover cutover) {
@@ -318,6 +333,7 @@ final class Timeline {
                 .values()
                 .retainAll(returnFolders.keySet().stream().map(originals::get).collect(Collectors.toSet()));
         deletedLastCopies.clear();
+        skippedPlacements.clear();
         removedLastCopies.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
         surplusAbsentLive.addAll(surplus.keySet());
@@ -597,7 +613,8 @@ final class Timeline {
     private void setReturnFolder(MessageKey key, Named source, String destination) {
         boolean setsNone = source.forwardingVersion() >= 2
                 && !(source.forwardingVersion() >= 3
-                        && (revertedUndos.contains(lastUndo) || source.liveFolder().equals(source.observedFolder()))
+                        && (revertedUndos.contains(lastUndo)
+                                || source.liveFolder().equals(source.observedFolder()))
                         && !openedBeforeForwarding.contains(source.key()))
                 && isEnabled(Rule.FORWARDED_MOVE_SETS_NO_RETURN_FOLDER);
         String folder = returnFolders.getOrDefault(
@@ -686,9 +703,13 @@ final class Timeline {
 
     /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
     private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+        Placement placement = getPlacement(message)
+                .withFolder(entry.verb() instanceof Verb.Move(String folder) ? folder : message.observedFolder());
         boolean isSkipped = skipIfProtected(entry, message, skipped);
         if (!isSkipped) {
             deletedEmails.add(message.emailId());
+        } else if (deletedLastCopies.containsKey(message.key()) && message.forwardingVersion() < 2) {
+            skippedPlacements.put(message.key(), placement);
         }
         return isSkipped;
     }
