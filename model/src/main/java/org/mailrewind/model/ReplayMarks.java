@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.NamedMessage;
@@ -241,6 +242,14 @@ public final class ReplayMarks {
         if (group != null && group.returnFoldersByDeletedCopy.containsKey(deleted.id()) && !named.getForwarded()) {
             group.deletedCopiesById.put(deleted.id(), deleted);
         }
+    }
+
+    /** Returns the other copies in the group of message {@code id} that were deleted as its last message. */
+    Stream<MessageId> streamOtherKeptCopyIds(MessageId id) {
+        CopyGroup group = findCopyGroup(id);
+        return group == null
+                ? Stream.empty()
+                : group.returnFoldersByDeletedCopy.keySet().stream().filter(other -> !other.equals(id));
     }
 
     void clearSkippedDeletion(MessageId id) {

@@ -11,6 +11,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
@@ -618,8 +619,10 @@ public final class VerbApplier {
         PendingReturn entry = marks.pendingReturns.getEntry(message.id());
         return named.getLastInGroup()
                 && PendingReturns.overridesRemoval(entry, message.folder())
-                && named.getDeletedGroupMessageIdsList().stream()
-                        .map(id -> state.getMessage(new MessageId(id)))
+                && Stream.concat(
+                                named.getDeletedGroupMessageIdsList().stream().map(MessageId::new),
+                                marks.streamOtherKeptCopyIds(message.id()))
+                        .map(state::getMessage)
                         .allMatch(other -> other == null || PendingReturns.isBeingDeleted(other, entry.getFolder()));
     }
 

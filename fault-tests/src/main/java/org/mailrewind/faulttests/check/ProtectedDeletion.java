@@ -168,7 +168,10 @@ record ProtectedDeletion(
     }
 
     private boolean mayLoseReturnFolder() {
-        return mayBeForwarded()
+        return mayHaveCutover(
+                        junkListing,
+                        getMove(),
+                        undo -> mayRepair(undo) && (mayBeLastBeforeMove(undo) || !usesVersion3(undo)))
                 || mayBeClearedByEarlierVersion()
                 || mayHaveCutover(
                         junkListing,
@@ -178,18 +181,26 @@ record ProtectedDeletion(
 
     /** @param end a revert after this interval does not count */
     private boolean mustLoseReturnFolder(Interval end) {
-        return (mustBeForwarded()
-                        && !(mayForwardedMoveProtect()
-                                && mayHaveCutover(
-                                        junkListing,
-                                        getMove(),
-                                        undo -> mayBeLastBeforeMove(undo)
-                                                && (!mustRepair(undo) || mayBeRevertedBefore(undo, end)))))
+        return (mustBeForwarded() && !mayForwardedMoveSetReturnFolder(timelines.initialGeneration(), end))
                 || mustBeClearedByEarlierVersion()
                 || mustHaveCutover(
                         junkListing,
                         deletion,
-                        undo -> usesVersion3(undo) && mustRepair(undo) && !mayBeRevertedBefore(undo, end));
+                        undo -> usesVersion3(undo)
+                                && mustRepair(undo)
+                                && !mayBeRevertedBefore(undo, end)
+                                && !mayForwardedMoveSetReturnFolder(undo.generation(), end));
+    }
+
+    /** Returns whether the last undo before the move may follow {@code earlierGeneration}, and misfile the email or be reverted. */
+    private boolean mayForwardedMoveSetReturnFolder(int earlierGeneration, Interval end) {
+        return mayForwardedMoveProtect()
+                && mayHaveCutover(
+                        junkListing,
+                        getMove(),
+                        undo -> undo.generation() > earlierGeneration
+                                && mayBeLastBeforeMove(undo)
+                                && (!mustRepair(undo) || mayBeRevertedBefore(undo, end)));
     }
 
     private boolean mayBeLastBeforeMove(UndoHistory undo) {
@@ -219,10 +230,8 @@ record ProtectedDeletion(
                         && timelines.getPreviousGeneration(later.generation()) == undo.generation());
     }
 
-    /** Under version 3, a forwarded move that finds the message back in Junk sets a return folder, and so does not count. */
     private boolean mayBeForwarded() {
-        return mayHaveCutover(
-                junkListing, getMove(), undo -> mayRepair(undo) && (mayBeLastBeforeMove(undo) || !usesVersion3(undo)));
+        return mayHaveCutover(junkListing, getMove(), this::mayRepair);
     }
 
     private boolean mustBeForwarded() {

@@ -539,6 +539,24 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice", "Trash: invoice");
     }
 
+    /** A removal records only 32 of its group's deleted messages. */
+    @Test
+    void redoRestoresOneMessageOfALargeGroup() {
+        for (int index = 0; index < 35; index++) {
+            call(Requests.copy(selectAll("Junk"), TRASH));
+        }
+        call(Requests.copy(selectAll("Junk"), "Archive"));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        call(Requests.addFlags(selectAll("Archive"), "\\Deleted"));
+        List.of("Junk", TRASH).forEach(this::emptyFolder);
+        call(Requests.expunge(selectAll("Archive")));
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

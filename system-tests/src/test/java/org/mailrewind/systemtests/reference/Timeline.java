@@ -366,6 +366,11 @@ final class Timeline {
     private boolean applyPendingReturn(Entry entry, MessageKey key) {
         if (!entry.lastInGroups().containsKey(key)
                 || pendingReturns.hasRemainingMessage(entry.lastInGroups().get(key), key)
+                || pendingReturns.hasRemainingMessage(
+                        listGroup(key).stream()
+                                .filter(other -> !other.equals(key) && deletedLastCopies.containsKey(other))
+                                .toList(),
+                        key)
                 || !pendingReturns.mayReturn(key)
                 || !isEnabled(Rule.RETURN_IN_REPLAY)) {
             return false;
