@@ -26,7 +26,8 @@ An undo cannot refuse mail that was accepted by an earlier release, or under a f
 
 - **Symptom:** such an email counted as a runtime error and went to INBOX. So a repair with an unrelated rule took spam out of Junk.
 - **Fix:** the delivery keeps its recorded verdict, in an undo and in `filter test`, and the replaying node logs it. A recorded discard still becomes INBOX,
-  because the faulty filter may have caused it. `undo report` has no count of these emails.
+  because the faulty filter may have caused it. `undo report` at first omitted the unchanged ones, and now counts and lists them as `header-too-large`.
+  The Java test below failed without that too.
 - **Tests:** `LargeHeaderReplayTest.testedFieldsAboveTheLimitKeepTheRecordedVerdictUnlessItDiscards` and `header_padding_evades_repair.py --tested`.
   Both failed without the fix and pass with it.
 

@@ -12,11 +12,16 @@ Both ran on 70d3f0fd. `control`, `campaign --seed 7 --minutes 6` and all 322 cas
 after a write to a notice that had just been replaced. It now follows those replacements. On a record of 24,549 deliveries, 8 faults and 13 undos,
 the old checker reported all three and the new one nothing. It reported each of the 23 alterations of `alter_record.py`.
 
-An independent tester (a model) reviewed both checkers. Two gaps in the check of mail left in Work are closed, and these relaxations remain:
+An independent tester (a model) reviewed both checkers. Two gaps in the check of mail left in Work are closed, and this relaxation remains:
 
 - `check_history.py` requires a keyword on a replaced follow-up notice only if a later read shows that notice. The record lacks the time of the replacement.
-- `ProtectedDeletion` accepts the return of mail with `\Seen` after a forwarded move, because the rule changed with replay-4.
-- Since pending-5, `ProtectedDeletion.mustLoseReturnFolder` exempts a forwarded move after any reverted undo, where the rule exempts only the last undo before the move.
+
+Two more, in `ProtectedDeletion`, are closed, each with cases in `CheckerTest`:
+
+- Since replay-4 it accepted the return of any mail with `\Seen` after a forwarded move. The record now says when a write certainly opened a message
+  (`JUST_FETCHED_ALONE`), and such mail must stay deleted. That needs an earlier version 3 cutover in the round, as proof of the cluster's version.
+- Since pending-5 it let a forwarded move set a return folder after any reverted undo. Only the last undo before the move counts now, if it is reverted or,
+  by a [new rule](bug-copies-around-a-revert.md), has put the message back into Junk.
 
 On c4e748f3, each of the 13 seeded bugs failed its run. `recent-mailbox-skipped` now fails earlier, as `UNDO_COMPLETES_OR_ABORTS`, because the product
 refuses a `--cancel-client` that matches no write. `damaged-body-served` was reported as `REPLICAS_AGREE` alone.

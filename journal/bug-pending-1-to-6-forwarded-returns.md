@@ -15,12 +15,4 @@ which the later repair of the filter did not replace. A forwarded verb now gives
 **Tests.** Four new cases of `ReturnFoldersTest` failed without the fixes. `stale_copy_to_trash_loses_source`, `reverted_undo_loses_forwarded_mail` and
 `stale_trash_copy_ends_pending_return` in `bug-tests/undo` exit with 0. The model of `UndoPropertyTest` follows all four, and the fault checker pending-5.
 
-## Still open
-
-Each keeps a message that the user deleted, and a notice lists it.
-
-| Id | How it shows | State |
-| --- | --- | --- |
-| pending-2 | A deleted copy returns although another copy of its source is in INBOX | Rule 6 looks only at sources. Replay would have to track every copy of a displaced message. Not attempted. |
-| pending-3 | A copy that was deleted while its source had `\Deleted` returns, although that flag was removed later | Counting such a source lost mail (trash-1). |
-| pending-4 | Opened mail returns once if it is moved through its old UID and expunged there | The cost of the fix of replay-4. The live message does not record whether it was opened, or downloaded and marked in bulk. That fix stays, because the loss was worse. |
+The surplus messages, [pending-2 to pending-4](bug-pending-2-3-4-surplus-returns.md), were fixed later.

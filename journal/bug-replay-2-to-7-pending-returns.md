@@ -23,9 +23,9 @@ For replay-6, the fix of replay-2 is not enough for a reverted revert. Searching
   A pending return now keeps its folder.
 
 That generator also leaves an email twice in INBOX if its source has `\Deleted` and awaits the expunge, as trash-1 requires. In one history, two copies
-of one source both returned, which fits [pending-2](bug-pending-1-to-6-forwarded-returns.md).
+of one source both returned, which fits [pending-2](bug-pending-2-3-4-surplus-returns.md).
 
-**Cost.** Mail that was read before the cutover, moved through its old UID and then expunged in place returns once. The removal of a group's last
+**Cost.** Mail that was read before the cutover, moved through its old UID and then expunged in place returned once, until [pending-4](bug-pending-2-3-4-surplus-returns.md) was fixed. The removal of a group's last
 message records up to 32 more ids.
 
 **Unchanged.** While the first repair is in force, a move to Trash after its cutover is a deletion, also if a second repair corrects the first.
