@@ -19,7 +19,7 @@ public final class ReferenceMailbox {
     /**
      * What a cutover must do.
      *
-     * @param redeliveredEmails those with a changed message for which {@link #mayHaveBecomeUnseen} holds
+     * @param redeliveredEmails those with a changed message for which {@link #findCompensation} is null
      */
     public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges, Set<Long> redeliveredEmails) {
         public boolean needsNotice() {
@@ -40,6 +40,10 @@ public final class ReferenceMailbox {
     private final Map<Long, Integer> maxTargetCounts = new HashMap<>();
     private final Map<Long, MessageKey> followUpNotices = new HashMap<>();
     private final Map<MessageKey, Long> lastRepeatPositions = new HashMap<>();
+
+    /** By the position of a repeat: the messages that any timeline had just before it. */
+    private final Map<Long, Set<MessageKey>> messagesBeforeRepeats = new HashMap<>();
+
     private Timeline live;
     private boolean overQuota;
     private int rulesVersion = 3;
@@ -104,6 +108,17 @@ public final class ReferenceMailbox {
                 && history.stream()
                         .noneMatch(entry ->
                                 entry.position() > repeatPosition && entry.client() != null && entry.namesMessage(key));
+    }
+
+    /**
+     * Returns whether a change of the message is a compensation, or null if that depends on the timeline that was live
+     * at a repeat: some timeline had the message just before it, and another created it again.
+     */
+    private @Nullable Boolean findCompensation(MessageKey key) {
+        if (!mayHaveBecomeUnseen(key)) {
+            return isSeen(key);
+        }
+        return messagesBeforeRepeats.getOrDefault(lastRepeatPositions.get(key), Set.of()).contains(key) ? null : Boolean.FALSE;
     }
 
     /** Returns the most targets that any timeline's verdict has given the email, or 1 if it was not delivered. */
@@ -356,6 +371,9 @@ public final class ReferenceMailbox {
             timeline.correctingUndosByThread.remove(deliver.header().thread());
         }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
+        if (emailId != position) {
+            messagesBeforeRepeats.computeIfAbsent(position, _ -> new HashSet<>()).addAll(timeline.messages.keySet());
+        }
         Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
         if (emailId != position) {
             ordinals.values()
@@ -516,10 +534,10 @@ public final class ReferenceMailbox {
             } else {
                 reason = "filter";
             }
-            changes.put(key, new Change(before.messages().get(key), to, reason, isSeen(key)));
+            changes.put(key, new Change(before.messages().get(key), to, reason, Boolean.TRUE.equals(findCompensation(key))));
         }
         Set<Long> redeliveredEmails = changes.keySet().stream()
-                .filter(this::mayHaveBecomeUnseen)
+.filter(key -> findCompensation(key) == null)
                 .map(MessageKey::position)
                 .collect(Collectors.toSet());
         return new Outcome(changes, before.listFolderChanges(after), redeliveredEmails);
