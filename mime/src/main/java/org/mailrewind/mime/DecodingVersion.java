@@ -11,6 +11,7 @@ public enum DecodingVersion {
     /**
      * Joins RFC 2231 parameters, decodes UTF-7 bodies and padded HTML references, and knows the charset labels of Windows
      * and macOS. Sieve unquotes envelope addresses, trims decoded fields, and finds no body in an email without one.
+     * Each encoded word may have its own byte order mark.
      */
     RELEASE_0_3;
 

@@ -3,10 +3,14 @@ package org.mailrewind.mime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayOutputStream;
+import java.util.HexFormat;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes RFC 2047 encoded words ({@code =?charset?B?text?=}). A malformed word stays as it is. */
 final class EncodedWords {
+    private static final Set<String> BYTE_ORDER_MARKS = Set.of("feff", "fffe", "0000feff", "fffe0000");
+
     private record Word(int start, int end, String charset, ByteRange content) {}
 
     private EncodedWords() {}
@@ -31,7 +35,11 @@ final class EncodedWords {
             boolean adjacent = next != null && isBlank(input, word.end(), gapEnd);
             // The end of a UTF-7 word also ends its base64 sequence.
             boolean isUtf7 = Utf7.hasName(word.charset());
-            if (next == null || !adjacent || isUtf7 || !next.charset().equalsIgnoreCase(word.charset())) {
+            if (next == null
+                    || !adjacent
+                    || isUtf7
+                    || !next.charset().equalsIgnoreCase(word.charset())
+                    || startsWithByteOrderMark(next, run.size(), version)) {
                 ByteRange text = ByteRange.of(run.toByteArray());
                 append(
                         output,
@@ -46,6 +54,19 @@ final class EncodedWords {
             word = next;
         }
         return ByteRange.of(output.toByteArray());
+    }
+
+    /** A decoder takes a byte order mark only at the start. {@code precedingBytes} may end within a code unit. */
+    private static boolean startsWithByteOrderMark(Word word, int precedingBytes, DecodingVersion version) {
+        String name = Charsets.resolveName(word.charset(), version).name();
+        int unitBytes = name.contains("UTF-16") ? 2 : name.contains("UTF-32") ? 4 : 0;
+        ByteRange content = word.content();
+        return version.isAtLeast(DecodingVersion.RELEASE_0_3)
+                && unitBytes != 0
+                && precedingBytes % unitBytes == 0
+                && content.getLength() >= unitBytes
+                && BYTE_ORDER_MARKS.contains(HexFormat.of()
+                        .formatHex(content.getArray(), content.getStart(), content.getStart() + unitBytes));
     }
 
     private static @Nullable Word findWord(byte[] input, int from, int to) {

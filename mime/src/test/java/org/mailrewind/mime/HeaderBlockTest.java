@@ -55,6 +55,9 @@ class HeaderBlockTest {
             =?utf-8?q?caf=C3=A9_au?= lait                 | café au lait
             =?ISO-8859-1?B?Y2Fm6Q==?=  =?utf-8*en?Q?_x?=  | café x
             =?utf-16be?q?=00?= =?UTF-16BE?q?=E9?=         | é
+            =?utf-16?B?/v8AYQ==?= =?utf-16?B?//5iAA==?=   | ab
+            =?utf-16?q?=00?= =?utf-16?q?=FE=FF=21?=       | þＡ
+            =?utf-32?B?AAAAYQ==?= =?utf-32?B?//4AAGIAAAA=?= | ab
             =?UTF-7?Q?Gr+APwA3w-e_1+-1_+2D3eAA.?=         | Grüße 1+1 😀.
             =?utf-7?Q?+AOk?= =?utf-7?B?dGU=?=             | éte
             =?unknown?q?abc?=                             | abc
@@ -63,6 +66,15 @@ class HeaderBlockTest {
             """)
     void decodesEncodedWords(String value, String expected) {
         assertThat(parseField(value).decodeText()).isEqualTo(expected);
+    }
+
+    @Test
+    void earlierDecodingKeepsTheByteOrderMarkOfALaterWord() {
+        assertThat(parseField("=?utf-16?B?/v8AYQ==?= =?utf-16?B?/v8AYQ==?=")
+                        .decodeValue(DecodingVersion.RELEASE_0_2)
+                        .toByteArray())
+                .asHexString()
+                .isEqualTo("61EFBBBF61");
     }
 
     @Test
