@@ -31,7 +31,8 @@ public final class ImapDates {
 
     public static OffsetDateTime readDateTime(CommandReader reader) {
         try {
-            return OffsetDateTime.parse(reader.readString().strip(), DATE_TIME_PARSER);
+            // java.time has no leap second.
+            return OffsetDateTime.parse(reader.readString().strip().replace(":60 ", ":59 "), DATE_TIME_PARSER);
         } catch (DateTimeParseException e) {
             throw ImapException.bad("Expected a time such as \"31-Jan-2026 23:59:59 +0100\"");
         }

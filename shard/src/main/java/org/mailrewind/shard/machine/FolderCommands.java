@@ -3,6 +3,7 @@ package org.mailrewind.shard.machine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -80,6 +81,10 @@ final class FolderCommands {
         }
         if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
             checkRenameSize(names, source, destination);
+            if (FolderNames.isDescendant(source, destination)) {
+                // A folder can take the old name of a shorter one: a/b/b/c becomes a/b/c once that has become a/c.
+                names.sort(Comparator.comparingInt(String::length));
+            }
         }
         createAncestors(destination);
         for (String name : names) {
