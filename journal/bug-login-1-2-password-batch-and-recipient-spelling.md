@@ -16,8 +16,6 @@
 
 - **Symptom:** with `To: Ann@` and the recipient `ann@`, an unchanged rspamd moved mail that a Bcc recipient had exempted (`rescan_counts_one_recipient_twice.py`).
 - **Cause:** the two spellings counted as two known recipients.
-- **Fix:** the count ignores case, quoting, tags and IDNA spellings. An MTA's alias in `To` still counts, as in the open case of W17.
+- **Fix:** the count ignores case, quoting, tags and IDNA spellings. An MTA's alias in `To` was [wire-2](bug-wire-2-alias-counts-as-recipient.md).
 - **Test:** `RescannerTest.anotherSpellingIsNoSecondRecipient`.
-- **Other spellings:** that test covers a tag, quoting and IDNA. The alias is reproduced by `rescan_counts_alias_as_recipient.py`, an expected failure of W17.
-  Postfix resolves it before LMTP, and rspamd records `TO_MATCH_ENVRCPT_ALL`. So the stored email cannot be told from spam to the address in `To` with a blind copy
-  for this mailbox, which `emailWithAnUnknownRecipientDoesNotBecomeSpam` requires a rescan to catch. No rule can get both right.
+- **Other spellings:** that test covers a tag, quoting and IDNA.

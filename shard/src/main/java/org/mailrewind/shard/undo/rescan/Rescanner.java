@@ -47,17 +47,17 @@ final class Rescanner {
         if (onlyRecipient == null) {
             comparison.checkRecipients();
             if (reply.isSpam() && !email.getFirstScan().isSpam()) {
-                List<String> possibleRecipients = Stream.concat(
-                                recipients.stream(),
-                                email.listHeaderRecipients().stream().limit(MAX_HEADER_RECIPIENT_COUNT))
+                List<String> headerRecipients = email.listHeaderRecipients().stream()
+                        .limit(MAX_HEADER_RECIPIENT_COUNT)
+                        .toList();
+                List<String> possibleRecipients = Stream.concat(recipients.stream(), headerRecipients.stream())
                         .distinct()
                         .toList();
-                if (input.hasSeveralRecipients()
-                        && possibleRecipients.stream()
-                                        .map(Rescanner::normalizeRecipient)
-                                        .distinct()
-                                        .count()
-                                < 2) {
+                // Without the MTA's record of the original recipients, To may name an alias of the known one.
+                long recipientCount = input.originalRecipients().isEmpty()
+                        ? Math.max(countRecipients(recipients), countRecipients(headerRecipients))
+                        : countRecipients(possibleRecipients);
+                if (input.hasSeveralRecipients() && recipientCount < 2) {
                     throw new UnknownInputException(
                             "it had an unknown recipient, whose settings may have decided the first scan");
                 }
@@ -78,6 +78,10 @@ final class Rescanner {
             }
         }
         return buildAnswer(email, reply, comparison.computeDateDrift());
+    }
+
+    private static long countRecipients(List<String> addresses) {
+        return addresses.stream().map(Rescanner::normalizeRecipient).distinct().count();
     }
 
     /** Ignores letter case, quoting, the tag and the domain's IDNA spelling. */

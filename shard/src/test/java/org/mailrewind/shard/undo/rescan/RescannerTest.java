@@ -23,6 +23,7 @@ class RescannerTest {
     private final List<ScanRequest> requests = new ArrayList<>();
     private String mtaName = "mx";
     private String recipient = "ann@example.org";
+    private String traceFields = "";
     private String sender = "s@example.org";
 
     @ParameterizedTest
@@ -172,7 +173,14 @@ class RescannerTest {
 
         mtaName = "mx (Postfix)";
         assertThatThrownBy(() -> rescan(stored, reply)).hasMessageContaining("unknown recipient");
+        assertThat(rescan("To: bob@example.org, carol@example.org|" + stored, reply))
+                .startsWith("X-Spam: Yes|");
+        // That address may be the MTA's alias of the known recipient.
+        assertThatThrownBy(() -> rescan("To: bob@example.org|" + stored, reply))
+                .hasMessageContaining("unknown recipient");
+        traceFields = "X-Original-To: ann@example.org\r\n";
         assertThat(rescan("To: bob@example.org|" + stored, reply)).startsWith("X-Spam: Yes|");
+        traceFields = "";
         mtaName = "mx (Postfix) for <ann@example.org>; 1 Jan 2020 00:00:00 +0000";
         assertThat(rescan(stored, reply)).startsWith("X-Spam: Yes|");
     }
@@ -276,7 +284,8 @@ class RescannerTest {
     private String rescan(String stored, Function<ScanRequest, String> createReply) throws Exception {
         String content = stored.replace("|", "\r\n");
         ScanInput input = ScanInput.parse(
-                sender, ("Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
+                sender,
+                (traceFields + "Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
         ScanAnswer answer = Rescanner.rescan(input, List.of(recipient), request -> {
             requests.add(request);
             return RspamdReplies.parse(

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A rescan with an unchanged rspamd moves mail whose To field names a Postfix alias of its recipient. Needs root, Postfix and rspamd.
 
-Trigger: the settings of a Bcc recipient disable a rule, and the visible recipient is an alias. The control names the mailbox.
-Expected (RUL-3): the message stays in INBOX. Got: it moves to Junk.
+Trigger: the settings of a Bcc recipient disable a rule. The only other recipient, in To and in the envelope, is info@example.com,
+which Postfix's virtual_alias_maps turns into ann@example.com. The control sends to ann@example.com itself.
+Expected (RUL-3; docs/undo.md: it "stays in INBOX unless its To and Cc fields ... name a second" recipient): INBOX. Got: Junk.
 """
 
 import email.utils
@@ -14,7 +15,7 @@ from mail_relay import Relay
 from rescan_lacks_unrecorded_input import BLIND_RECIPIENT, MAILBOX, SCENARIOS
 
 ALIAS = "info@example.com"
-POSTFIX_SETTINGS = f"relay_domains = example.net\nrelay_transport = discard\nvirtual_alias_maps = inline:{{{ALIAS}={MAILBOX}}}"
+POSTFIX_SETTINGS = f"relay_domains = example.net\nrelay_transport = discard\nvirtual_alias_maps = inline:{{ {ALIAS}={MAILBOX} }}"
 
 
 def find_violation(options):
