@@ -37,4 +37,27 @@ ended with `BYE` and 16 copies in 4 of 5 runs, when all storage nodes were pause
 such messages it completed in 4 of 4. `ShardClient.isPaged` gave the first page its 50 s only above 500 messages, although a
 page also ends at 1 MiB of keywords.
 
-**Left:** the other pages were not part of this check, and only the generated references have a test that compares a whole page.
+## Ten more pages
+
+A model read these pages whole, and compared them with commit e4f329e9. A script checked that the 541 class names, options, fields and file names
+that it found in code spans of `docs/` occur in the source; the only misses belong to other programs or are spelled differently there.
+
+| Page | Compared with | Not confirmed |
+| --- | --- | --- |
+| `console.md` | The modules for sessions, drafts, keys and every view, that of Deliveries in part; the Content-Security-Policy | No browser ran. The charts and the editor. |
+| `admin-api.md`, again | On a cluster: the cut of a trace's subject, and the limits of keys, `wait_ms`, trace results, buckets and a scope | The waits of 5 and 15 s and the evictions are still only read. |
+| `undo.md` | On a cluster: steps 1 to 6 without `undo inspect` and `--unchanged`, five spellings of a time, a cancelled deletion, an unmatched client, a revert, and a wording's limits; a rescan with rspamd | Scopes, sessions, pausing, skipping and the cancellation of a client's writes did not run. |
+| `undo-rules.md` | The notice's constants, and a preview on a cluster; `UndoRulesIT` has a case for each of the 26 examples | The rules were not compared with the source. `UndoPropertyTest` compares the product with a model of them. |
+| `upgrading.md` | `UpgradePlanner` and the limits of a cutover at level 1 | No upgrade ran. |
+| `operations.md` | `GuessThrottle`, the constants of passwords and migration, the backup's file names, `Rescanner` and `ScanComparison` | Installation, TLS, sizing and the replacement of nodes did not run. |
+| `coordinator.md` | The constants, `SlowNodeDetector`, `GapService` and the simulation | Placement, and the table of replica sets |
+| `replication.md` | The constants, `DiskMonitor`, `KeptData` and `Epochs`; the model's 675,632 states | The other rules of the fence and of log retention |
+| `storage.md` | The constants, `Keys` and `RetentionSchedule` | The erasure times, the compression table and the benchmarks |
+| `architecture.md` | The constants and the packages | The description of an undo's steps |
+| `reliability.md` | The names of its checks and commands | Its results are of release 0.2.0. |
+
+Corrected: a node refuses all proposals below a quarter of the reserve and 128 MiB, not below 256 MiB; the console keeps its token until it is next loaded, not
+until the page is left; only the status bar shows another operator's undo in every view. Added: the limits of Repair's lists, of the I/O threads and of
+clock samples; the tracked ids; the 1 MiB at which a cutover is staged; the package `rescan`.
+
+**Left:** `benchmarks.md`, `performance.md` and `serving-performance.md` had only the check of names. Only the generated references have a test that compares a whole page.

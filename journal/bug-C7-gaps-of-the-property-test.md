@@ -17,7 +17,7 @@ The spanned UIDs found a bug at once: a skipped message that a later undo had pu
 ## Still not covered
 
 - Commands over 500 messages, and the rows that expire by age, such as forwarded UIDs. The model replays whole histories of about 12 messages. `PagedWriteTest` and `RetentionTest` cover them by example.
-- The model accepts either `compensation` value for a repeated email, and one author wrote both the model and the product for this round's rules.
+- The model accepts either `compensation` value if the timelines differed in a message just before a repeat created it again. That was 7 of the 15 comparisons in 10,000 histories that used to accept either. One author wrote both the model and the product for this round's rules.
 - `CutoverChecks` treats a redirect from before level 3 as marked `\Deleted`, as the product does. That row does not say under which UID its message got the flag, so no server
   could do better without reading the history on the apply thread. `LossChecker` still requires that the message had `\Deleted`, and that the expunge named one of its UIDs.
   This is no looser than in 0.2.0, whose test forwarded every expunge. The class's only other changed comparison requires more records for a restored mailbox.

@@ -118,7 +118,11 @@ public final class ReferenceMailbox {
         if (!mayHaveBecomeUnseen(key)) {
             return isSeen(key);
         }
-        return messagesBeforeRepeats.getOrDefault(lastRepeatPositions.get(key), Set.of()).contains(key) ? null : Boolean.FALSE;
+        return messagesBeforeRepeats
+                        .getOrDefault(lastRepeatPositions.get(key), Set.of())
+                        .contains(key)
+                ? null
+                : Boolean.FALSE;
     }
 
     /** Returns the most targets that any timeline's verdict has given the email, or 1 if it was not delivered. */
@@ -372,7 +376,9 @@ public final class ReferenceMailbox {
         }
         maxTargetCounts.merge(emailId, verdict.size(), Math::max);
         if (emailId != position) {
-            messagesBeforeRepeats.computeIfAbsent(position, _ -> new HashSet<>()).addAll(timeline.messages.keySet());
+            messagesBeforeRepeats
+                    .computeIfAbsent(position, _ -> new HashSet<>())
+                    .addAll(timeline.messages.keySet());
         }
         Map<String, Integer> ordinals = timeline.applyDelivery(position, deliver, verdict);
         if (emailId != position) {
@@ -534,10 +540,12 @@ public final class ReferenceMailbox {
             } else {
                 reason = "filter";
             }
-            changes.put(key, new Change(before.messages().get(key), to, reason, Boolean.TRUE.equals(findCompensation(key))));
+            changes.put(
+                    key,
+                    new Change(before.messages().get(key), to, reason, Boolean.TRUE.equals(findCompensation(key))));
         }
         Set<Long> redeliveredEmails = changes.keySet().stream()
-.filter(key -> findCompensation(key) == null)
+                .filter(key -> findCompensation(key) == null)
                 .map(MessageKey::position)
                 .collect(Collectors.toSet());
         return new Outcome(changes, before.listFolderChanges(after), redeliveredEmails);
