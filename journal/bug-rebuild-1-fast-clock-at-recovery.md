@@ -13,3 +13,4 @@
 **A review by a second model** found the same kind of mistake in `KeptData`. It chose a discarded replica's mail by the survivor's last time. If that time
 was ahead and only the discarded history had the correction, no mail was kept. A gap now also reports its position, which bounds the shared history.
 `KeptDataTest.mailAfterALostTimeCorrectionIsKept` failed with that disabled. The case was not run on real processes.
+The choice [now uses no time at all](bug-runbook-2-3-kept-mail-is-guessed.md).

@@ -67,7 +67,7 @@ final class GapService {
     private volatile long term;
 
     private volatile long startIndex;
-    private volatile long startTimeMs;
+    private volatile long sharedPosition;
     private volatile long filterDeadlineNanos;
     private volatile List<HistoryGap> gaps = List.of();
     private volatile CatchUpStage stage = CatchUpStage.COMPLETE;
@@ -88,10 +88,27 @@ final class GapService {
         isRecoveryComplete = isComplete;
     }
 
+    /**
+     * Takes the applied {@code position} as the next gap's {@link HistoryGap#sharedPosition}, unless a recovery or a resume
+     * may have committed it. Call it in every role.
+     *
+     * @param currentTerm read after {@code position}; zero if the replica is out of service
+     */
+    void recordAppliedPosition(long position, List<HistoryGap> appliedGaps, long currentTerm) {
+        long gapTerm = appliedGaps.isEmpty() ? 0 : appliedGaps.getLast().term();
+        if (currentTerm > 0 && !Epochs.isGapBetween(gapTerm, currentTerm)) {
+            sharedPosition = position;
+        }
+    }
+
+    /** A salvage can lose mail of any age. */
+    void onStateReplacement() {
+        sharedPosition = 0;
+    }
+
     void onLeaderStart(ShardReader state, long leaderTerm) {
         onCommit(state);
         startIndex = state.getAppliedIndex();
-        startTimeMs = state.getTimeMs();
         filterDeadlineNanos = System.nanoTime() + FILTER_TIMEOUT.toNanos();
         term = leaderTerm;
     }
@@ -144,7 +161,7 @@ final class GapService {
     void submitGapIfDue() {
         boolean renewsUidValidity = Epochs.isRecoveryBetween(getLastGapTerm(), term) && !isRecoveryComplete;
         if (isGapDue() && canLogGap() && isSubmitting.compareAndSet(false, true)) {
-            var _ = submitGap(renewsUidValidity).whenComplete((_, failure) -> {
+            var _ = submitGap(renewsUidValidity, sharedPosition).whenComplete((_, failure) -> {
                 isReadOnly = !renewsUidValidity
                         && failure != null
                         && Failures.classify(failure).getCode() == FailureCode.FAILURE_CODE_DISK_FULL;
@@ -153,11 +170,11 @@ final class GapService {
         }
     }
 
-    private CompletableFuture<Void> submitGap(boolean renewsUidValidity) {
+    private CompletableFuture<Void> submitGap(boolean renewsUidValidity, long gapSharedPosition) {
         RecordGap.Builder gap = RecordGap.newBuilder()
                 .setTerm(term)
                 .setLastIndex(startIndex)
-                .setLastTimeMs(startTimeMs)
+                .setSharedPosition(gapSharedPosition)
                 .setRenewsUidValidity(renewsUidValidity)
                 .setSeed(ThreadLocalRandom.current().nextLong());
         return gapProposer
@@ -275,13 +292,15 @@ final class GapService {
                                 || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity)));
         ControlResponse.Builder response = ControlResponse.newBuilder();
         gaps.forEach(gap -> response.addGaps(toProto(gap)));
-        return isCovered ? completedFuture(response.build()) : submitGap(true).thenApply(_ -> response.build());
+        return isCovered
+                ? completedFuture(response.build())
+                : submitGap(true, 0).thenApply(_ -> response.build());
     }
 
     static Gap toProto(HistoryGap gap) {
         return Gap.newBuilder()
                 .setTerm(gap.term())
-                .setLastTimeMs(gap.lastTimeMs())
+                .setSharedPosition(gap.sharedPosition())
                 .setStartPosition(gap.startPosition())
                 .build();
     }

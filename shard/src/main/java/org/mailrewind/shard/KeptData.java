@@ -7,12 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.Gap;
@@ -26,17 +24,13 @@ import org.slf4j.LoggerFactory;
 record KeptData(Path shardsDirectory) {
     private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
 
-    /** A survivor's last entries can be ones that it logged as a deposed leader, and that the group had replaced. */
-    private static final Duration UNCOMMITTED_PERIOD = Duration.ofSeconds(5);
-
     /**
      * The history that replaces a replica's.
      *
      * @param isComplete whether it has every acknowledged entry of that replica
-     * @param isMove whether the replica has merely moved, so that nothing but a gap shows a loss
      */
-    record LeaderHistory(boolean isComplete, List<Gap> gaps, boolean isMove) {
-        static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of(), false);
+    record LeaderHistory(boolean isComplete, List<Gap> gaps) {
+        static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of());
     }
 
     private Path getRoot() {
@@ -68,28 +62,13 @@ record KeptData(Path shardsDirectory) {
     /** The histories part at the first gap that only one of them has. */
     private static long findSharedPosition(ShardReader state, LeaderHistory leader) {
         List<Gap> ownGaps = listGaps(state);
-        List<Gap> unsharedGaps = Stream.concat(ownGaps.stream(), leader.gaps().stream())
-                .filter(gap -> !ownGaps.contains(gap) || !leader.gaps().contains(gap))
-                .toList();
-        OptionalLong lastSharedMs =
-                unsharedGaps.stream().mapToLong(Gap::getLastTimeMs).min();
-        long maxPosition =
-                unsharedGaps.stream().mapToLong(Gap::getStartPosition).reduce(state.getPosition(), Math::min);
-        if (leader.isMove()
-                && state.getTimeMs() <= lastSharedMs.orElse(Long.MAX_VALUE)
-                && maxPosition == state.getPosition()) {
-            return maxPosition;
-        }
-        long position = leader.gaps().isEmpty() ? 0 : findCommittedPosition(state, lastSharedMs.orElse(0));
-        // After a time correction in this history alone, its later verbs have times before lastSharedMs.
-        return position <= maxPosition
-                ? position
-                : Math.min(maxPosition, findCommittedPosition(state, state.findTimeAfter(maxPosition)));
-    }
-
-    private static long findCommittedPosition(ShardReader state, long lastSharedMs) {
-        long sharedMs = lastSharedMs - UNCOMMITTED_PERIOD.toMillis();
-        return sharedMs <= state.getHorizonMs() ? 0 : state.getPositionBefore(sharedMs);
+        return leader.gaps().isEmpty()
+                ? 0
+                : Stream.concat(ownGaps.stream(), leader.gaps().stream())
+                        .filter(gap -> !ownGaps.contains(gap) || !leader.gaps().contains(gap))
+                        .mapToLong(Gap::getSharedPosition)
+                        .min()
+                        .orElse(0);
     }
 
     /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */

@@ -238,7 +238,7 @@ public final class ShardHost implements AutoCloseable {
     public void setLeaderHistory(int shard, boolean isComplete, List<Gap> leaderGaps) {
         ShardReplica replica = replicas.get(shard);
         if (replica != null) {
-            replica.setLeaderHistory(new KeptData.LeaderHistory(isComplete, leaderGaps, false));
+            replica.setLeaderHistory(new KeptData.LeaderHistory(isComplete, leaderGaps));
         }
     }
 

@@ -27,6 +27,7 @@ import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
 import org.mailrewind.shard.undo.ShardUndo;
+import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
@@ -111,7 +112,13 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     }
 
     void start(List<NodeAddress> initialVoters) throws IOException {
-        group.complete(raftNode.startGroup(getGroupId(shard), initialVoters, stateMachine));
+        long position = stateMachine.getStoppedState().getPosition();
+        List<HistoryGap> gaps = stateMachine.getStoppedState().listGaps();
+        RaftGroup<Entry, List<Object>> started = raftNode.startGroup(getGroupId(shard), initialVoters, stateMachine);
+        if (!started.isDamaged()) {
+            gapService.recordAppliedPosition(position, gaps, started.getTerm());
+        }
+        group.complete(started);
     }
 
     int getShard() {
@@ -289,7 +296,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     void keepUnsharedMail(List<Gap> leaderGaps) throws IOException {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica has moved"));
         if (!read(view -> KeptData.listGaps(view).equals(leaderGaps))) {
-            leaderHistory = new KeptData.LeaderHistory(false, leaderGaps, true);
+            leaderHistory = new KeptData.LeaderHistory(false, leaderGaps);
             raftNode.keepDiscardedState(getGroupId(shard), stateMachine);
         }
     }
@@ -351,6 +358,10 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
 
         @Override
         public void onCommit(ShardWriter state) {
+            if (group.state() == Future.State.SUCCESS) {
+                gapService.recordAppliedPosition(
+                        state.getPosition(), state.listGaps(), getGroup().getTerm());
+            }
             if (gapService.getTerm() == 0) {
                 return;
             }
@@ -410,6 +421,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public void onStateReplacement() {
             rebuilding = true;
+            gapService.onStateReplacement();
             digests.discardDigest();
         }
 

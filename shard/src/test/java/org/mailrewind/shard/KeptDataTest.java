@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.shard.machine.TestShardFiles;
 import org.mailrewind.store.ShardView;
@@ -38,19 +36,18 @@ class KeptDataTest {
                 .containsExactlyInAnyOrder("shard-0-damaged-1", "shard-0-unopened-1", "shard-0-damaged-4");
     }
 
-    @ParameterizedTest(name = "the replica has moved: {0}")
-    @ValueSource(booleans = {false, true})
-    void mailAfterALostTimeCorrectionIsKept(boolean isMove) throws IOException {
-        long lastTimeMs = TestShardFiles.createCorrectedMailbox(root.resolve("shard-0"));
+    @Test
+    void mailAfterALostTimeCorrectionIsKept() throws IOException {
+        TestShardFiles.createCorrectedMailbox(root.resolve("shard-0"));
         Gap gap = Gap.newBuilder()
                 .setTerm(1)
-                .setLastTimeMs(lastTimeMs)
+                .setSharedPosition(2)
                 .setStartPosition(2)
                 .build();
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, root.resolve("shard-0"));
                 ShardView view = new ShardView(database.openBulkSnapshot())) {
-            new KeptData(root).keepMail(0, view, new KeptData.LeaderHistory(false, List.of(gap), isMove), 0);
+            new KeptData(root).keepMail(0, view, new KeptData.LeaderHistory(false, List.of(gap)), 0);
         }
 
         try (Stream<Path> files = Files.walk(root)) {

@@ -18,12 +18,15 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -38,6 +41,9 @@ import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Database;
@@ -215,6 +221,37 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
         });
 
         assertThat(table).exists();
+    }
+
+    @ParameterizedTest(name = "the survivor is salvaged: {0}")
+    @ValueSource(booleans = {false, true})
+    void gapSharesOnlyIntactVerbsThatWereCommittedBeforeTheRecovery(boolean isSalvaged) throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.deliver("shared")).join();
+            LocalRaftGroup<?, ?> group = (LocalRaftGroup<?, ?>) replica.getGroup();
+            group.stopLeadership().join();
+            if (isSalvaged) {
+                stateMachine.salvage(null, _ -> {});
+            }
+            group.startLeadership(Epochs.createFirstTerm(group.getTerm())).join();
+            MailboxCommand.Builder uncommitted = MailboxCommand.newBuilder()
+                    .setMailboxId(MailboxId.of(new Address(ADDRESS)).value())
+                    .setRequest(Requests.createFolder("Uncommitted"));
+            group.propose(
+                            Entry.newBuilder()
+                                    .addCommands(Command.newBuilder().setMailbox(uncommitted))
+                                    .build()
+                                    .toByteString(),
+                            null)
+                    .join();
+
+            replica.getGapService().submitGapIfDue();
+            replica.readBarrier().join();
+
+            Gap gap = replica.read(KeptData::listGaps).getFirst();
+            assertThat(gap.getStartPosition()).isEqualTo(2);
+            assertThat(gap.getSharedPosition()).isEqualTo(isSalvaged ? 0 : 1);
+        });
     }
 
     private interface Scenario {

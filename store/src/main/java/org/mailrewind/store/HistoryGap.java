@@ -15,7 +15,7 @@ import org.mailrewind.store.kv.Encoder;
  *
  * @param term the Raft term of the leader that logged the gap
  * @param lastIndex the Raft index of the last command before the gap
- * @param lastTimeMs the time of that command, or zero if there was none
+ * @param sharedPosition the verbs up to it were committed before the loss, and no salvage has dropped their mail
  * @param startPosition the position of the last verb before the gap
  * @param endPosition the position that precedes the first verb after the gap
  * @param uidValidityTimeMs {@code timeMs} before any time correction, which must not change a UIDVALIDITY
@@ -26,7 +26,7 @@ import org.mailrewind.store.kv.Encoder;
 public record HistoryGap(
         long term,
         long lastIndex,
-        long lastTimeMs,
+        long sharedPosition,
         long startPosition,
         long endPosition,
         long timeMs,
@@ -50,13 +50,18 @@ public record HistoryGap(
     private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
 
     static HistoryGap create(
-            ShardCounters counters, long term, long lastIndex, long lastTimeMs, boolean renewsUidValidity, long seed) {
+            ShardCounters counters,
+            long term,
+            long lastIndex,
+            long sharedPosition,
+            boolean renewsUidValidity,
+            long seed) {
         // The algorithm of Random is specified, so every replica computes the same values.
         Random random = new Random(seed);
         return new HistoryGap(
                 term,
                 lastIndex,
-                lastTimeMs,
+                sharedPosition,
                 counters.position,
                 advance(counters.position, chooseSkip(random, MIN_SKIPPED_POSITION_COUNT), MessageId.MAX_POSITION),
                 counters.timeMs,
@@ -91,7 +96,7 @@ public record HistoryGap(
         return new HistoryGap(
                 term,
                 lastIndex,
-                lastTimeMs,
+                sharedPosition,
                 startPosition,
                 endPosition,
                 newTimeMs,
@@ -139,7 +144,7 @@ public record HistoryGap(
     void encode(Encoder out) {
         out.putVarint(term)
                 .putVarint(lastIndex)
-                .putVarint(lastTimeMs)
+                .putVarint(sharedPosition)
                 .putVarint(startPosition)
                 .putVarint(endPosition)
                 .putVarint(timeMs)

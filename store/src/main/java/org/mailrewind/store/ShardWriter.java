@@ -132,8 +132,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Records a {@link HistoryGap}, whose skips {@code seed} decides. */
-    public void addGap(long term, long lastIndex, long lastTimeMs, boolean renewsUidValidity, long seed) {
-        HistoryGap gap = HistoryGap.create(counters, term, lastIndex, lastTimeMs, renewsUidValidity, seed);
+    public void addGap(long term, long lastIndex, long sharedPosition, boolean renewsUidValidity, long seed) {
+        HistoryGap gap = HistoryGap.create(counters, term, lastIndex, sharedPosition, renewsUidValidity, seed);
         counters.gaps = Stream.concat(counters.gaps.stream(), Stream.of(gap)).toList();
         counters.position = gap.endPosition();
         Arrays.fill(lastWritePositions, counters.position);

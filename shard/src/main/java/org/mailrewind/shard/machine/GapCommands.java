@@ -22,7 +22,7 @@ record GapCommands(ShardWriter shard) {
             shard.addGap(
                     Math.max(lastTerm, command.getTerm()),
                     command.getLastIndex(),
-                    command.getLastTimeMs(),
+                    command.getSharedPosition(),
                     command.getRenewsUidValidity(),
                     command.getSeed());
         }

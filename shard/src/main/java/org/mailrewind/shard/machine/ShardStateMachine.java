@@ -133,6 +133,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         return shard.getReplaySegments();
     }
 
+    /** Call it only while the Raft group does not run. */
+    public ShardReader getStoppedState() {
+        return shard;
+    }
+
     @Override
     public long getAppliedIndex() {
         return shard.getAppliedIndex();

@@ -12,8 +12,8 @@ import org.mailrewind.store.StoredMailbox;
 public final class TestShardFiles {
     private TestShardFiles() {}
 
-    /** Leaves one email, a time correction by an hour, and two further emails. Returns the shard's time before the correction. */
-    public static long createCorrectedMailbox(Path directory) throws IOException {
+    /** Leaves one email, a time correction by an hour, and two further emails. */
+    public static void createCorrectedMailbox(Path directory) throws IOException {
         try (TestShard shard = new TestShard(directory)) {
             shard.write(Requests.deliver("shared"), "INBOX");
             long correctTimeMs = shard.timeMs + 60_000;
@@ -23,7 +23,6 @@ public final class TestShardFiles {
             shard.timeMs = correctTimeMs;
             shard.apply(Command.newBuilder().setCorrectTimeMs(correctTimeMs));
             shard.deliverMany(2, "INBOX");
-            return wrongTimeMs;
         }
     }
 
