@@ -205,6 +205,7 @@ paths:
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
         - {name: previous_source_id, in: query, schema: {type: string}, description: The `source_id` of an earlier release. It marks a repeat only if the email that was stored under it has the same bytes.}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
+        - {name: flags_size_bytes, in: query, schema: {type: integer, maximum: 131072}, description: "Instead of `flags`, if those are too long for the request line: the body starts with this many bytes of flags"}
         - {name: internal_date, in: query, schema: {type: string}}
         - {name: zone_minutes, in: query, schema: {type: integer, minimum: -1080, maximum: 1080}, description: The offset from UTC with which IMAP shows the date}
         - {name: uid, in: query, schema: {type: integer, maximum: 4000000000}}

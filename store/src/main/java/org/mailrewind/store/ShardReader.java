@@ -78,6 +78,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return range.salt();
     }
 
+    /** Returns the highest id of an email that a salvage has given a placeholder, or zero. */
+    public long getLastLostEmailId() {
+        return LostContent.readLastEmailId(rows);
+    }
+
     /** Returns the points at which the shard may have lost entries, oldest first. */
     public List<HistoryGap> listGaps() {
         return getCounters().gaps;

@@ -801,11 +801,34 @@ class BackupIT {
     }
 
     @Test
+    void refusedExportDoesNotChangeALaterImport() throws Exception {
+        writeSourceFile("Maildir/cur/1", createEmail("migrated"));
+        Files.delete(backup.resolve("cur"));
+        assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+
+        importBackup(address);
+
+        assertThat(listMessages(address)).extracting(Message::folder).containsExactly("INBOX");
+    }
+
+    @Test
+    void messageWithTheLongestKeywordsIsRestored() throws Exception {
+        append(
+                IntStream.range(100, 356)
+                        .mapToObj(number -> number + "$".repeat(252))
+                        .collect(Collectors.joining(" ", "INBOX (", ")")),
+                createEmail("tagged"));
+        exportMailbox();
+        checkBackupIsExact();
+    }
+
+    @Test
     void backupsDoNotNest() throws Exception {
         new MaildirExporter(directClient, CLUSTER.takeUnusedMailbox(), createProgressBar())
                 .exportMailbox(backup.resolve("ann"));
 
         assertThatThrownBy(this::exportMailbox).hasMessageContaining("export into a new directory");
+        writeSourceFile("cur/1", createEmail("outer"));
         assertThatThrownBy(() -> importBackup(address)).hasMessageContaining("another export");
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +49,8 @@ import org.mailrewind.model.FolderNames;
 
 /** The requests behind {@code mailbox import} and {@code mailbox export}. Reading here marks nothing as shown. */
 public final class MigrationRoutes {
+    private static final int MAX_FLAGS_SIZE_BYTES = 128 << 10;
+
     private static final int MAX_RECORDED_KEY_COUNT = 10_000;
     private static final int MAX_REQUESTED_UID_COUNT = 256;
 
@@ -131,15 +134,21 @@ public final class MigrationRoutes {
     private JsonNode importMessage(Request request) throws InterruptedException {
         String address = MailboxRoutes.getAddress(backend, request);
         String folder = FolderNames.validate(request.getParameter("folder"));
+        int flagsSizeBytes = (int)
+                request.getNumber("flags_size_bytes", 0, Math.min(request.body().size(), MAX_FLAGS_SIZE_BYTES));
+        ByteString email = request.body().substring(flagsSizeBytes);
         ImportOptions.Builder options = ImportOptions.newBuilder()
+                .setEmailDigest(computeEmailDigest(email))
                 .setFingerprint(computeFingerprint(folder, request.getParameter("source_id")))
                 .setUid((int) request.getNumber("uid", 0, FolderNames.MAX_IMPORTED_UID));
         request.findParameter("previous_source_id")
-                .ifPresent(sourceId -> options.setPreviousFingerprint(computeFingerprint(folder, sourceId))
-                        .setEmailDigest(ByteString.copyFrom(DigestUtils.digest(
-                                DigestUtils.getSha256Digest(), request.body().asReadOnlyByteBuffer()))));
+                .ifPresent(sourceId -> options.setPreviousFingerprint(computeFingerprint(folder, sourceId)));
         AppendEmail.Builder append = AppendEmail.newBuilder().setFolder(folder).setImportOptions(options);
         request.findParameter("flags")
+                .or(() -> flagsSizeBytes == 0
+                        ? Optional.empty()
+                        : Optional.of(
+                                request.body().substring(0, flagsSizeBytes).toStringUtf8()))
                 .ifPresent(flags ->
                         append.setFlags(Flags.parse(List.of(flags.strip().split(" +")))));
         request.findParameter("internal_date")
@@ -155,13 +164,19 @@ public final class MigrationRoutes {
                                 address,
                                 MailboxRequest.newBuilder()
                                         .setRequestId(Backend.createRequestId(request, 3))
-                                        .setAppend(append.setContent(uploadEmail(address, request.body())))))
+                                        .setAppend(append.setContent(uploadEmail(address, email)))))
                 .getPlaced()
                 .getUidsList();
         return Json.createObject()
                 .put(
                         "uid",
                         uids.stream().findFirst().map(Integer::toUnsignedLong).orElse(null));
+    }
+
+    private static ByteString computeEmailDigest(ByteString email) {
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        email.asReadOnlyByteBufferList().forEach(digest::update);
+        return ByteString.copyFrom(digest.digest());
     }
 
     /**

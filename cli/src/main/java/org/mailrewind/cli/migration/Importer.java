@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -37,6 +39,9 @@ public final class Importer {
 
     /** More UIDs than a folder uses between its export and the loss of its cluster, with the skips of three recoveries. */
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 23;
+
+    /** Longer flags go into the body: percent-encoding can triple them, and a request line has at most 64 KiB. */
+    private static final int MAX_QUERY_FLAGS_BYTES = 16 << 10;
 
     // These three order the restores of all releases, so they never change.
     private static final Instant RESTORE_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
@@ -288,18 +293,28 @@ public final class Importer {
         String sourceId = message.origin() == SourceFolder.Origin.MBOX
                 ? message.sourceId()
                 : message.sourceId() + ":" + DigestUtils.sha256Hex(email);
+        String flags = String.join(" ", message.flags());
+        byte[] flagBytes = flags.getBytes(StandardCharsets.UTF_8);
+        boolean hasFlagsInBody = flagBytes.length > MAX_QUERY_FLAGS_BYTES;
         Resource resource = Resource.of("mailboxes", address, "messages")
                 .with("folder", folder.name())
                 .with("source_id", sourceId)
                 .with(
                         "previous_source_id",
                         sourceId.equals(message.previousSourceId()) ? null : message.previousSourceId())
-                .with("flags", message.flags().isEmpty() ? null : String.join(" ", message.flags()))
+                .with("flags", flags.isEmpty() || hasFlagsInBody ? null : flags)
+                .with("flags_size_bytes", hasFlagsInBody ? flagBytes.length : null)
                 .with("internal_date", message.internalDate().truncatedTo(ChronoUnit.SECONDS))
                 .with("zone_minutes", message.zoneMinutes() == 0 ? null : message.zoneMinutes())
                 .with("uid", uid == 0 ? null : uid);
         try {
-            JsonNode storedUid = client.uploadEmail(resource, email).path("uid");
+            byte[] body = hasFlagsInBody
+                    ? ByteBuffer.allocate(flagBytes.length + email.length)
+                            .put(flagBytes)
+                            .put(email)
+                            .array()
+                    : email;
+            JsonNode storedUid = client.uploadEmail(resource, body).path("uid");
             if (!storedUid.isNumber()) {
                 return Outcome.MOVED;
             }

@@ -70,7 +70,7 @@ public final class MaildirExporter {
     /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
-        createSubdirectories(root);
+        createPrivateDirectory(root);
         // Concurrent exports would share temporary files, and mix their keyword letters and UID lists.
         try (FileChannel lockFile = FileChannel.open(root.resolve(MaildirFormat.LOCK_FILE), CREATE, WRITE)) {
             if (lockFile.tryLock() == null) {
@@ -160,6 +160,8 @@ public final class MaildirExporter {
             throw new IOException(root + " holds an export of " + previousSource + ", not of " + source
                     + "; export into a new directory");
         }
+        // An import would take a refused directory with these for a Maildir.
+        createSubdirectories(root);
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SOURCE_FILE, source + "\n");
         }
@@ -306,10 +308,13 @@ public final class MaildirExporter {
 
     private static void createSubdirectories(Path directory) throws IOException {
         for (String subdirectory : List.of("cur", "new", "tmp")) {
-            Files.createDirectories(
-                    directory.resolve(subdirectory),
-                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            createPrivateDirectory(directory.resolve(subdirectory));
         }
+    }
+
+    private static void createPrivateDirectory(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
     /** Renames the message's {@code existing} file to {@code file}, and queues its download unless that is complete. */

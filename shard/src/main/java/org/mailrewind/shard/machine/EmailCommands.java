@@ -194,7 +194,9 @@ public final class EmailCommands {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
         DuplicateRecord imported =
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
-        if ((imported == null || canImportAgain(imported.emailId()))
+        if ((imported == null
+                        || canImportAgain(imported.emailId())
+                        || hasLostContent(imported.emailId(), request.getImportOptions()))
                 && !isPreviouslyImported(request.getImportOptions())) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
@@ -207,16 +209,23 @@ public final class EmailCommands {
         DuplicateRecord imported = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
                 ? findDuplicate(mailbox, options.getPreviousFingerprint())
                 : null;
-        if (imported == null || canImportAgain(imported.emailId())) {
-            return false;
-        }
-        StoredEmail email = mailbox.getEmails().get(imported.emailId());
+        return imported != null && !canImportAgain(imported.emailId()) && matchesDigest(imported.emailId(), options);
+    }
+
+    /** Returns whether a salvage may have replaced part of the email with a placeholder, and its bytes differ. */
+    private boolean hasLostContent(EmailId emailId, ImportOptions options) {
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
+                && !options.getEmailDigest().isEmpty()
+                && emailId.value() <= shard.getLastLostEmailId()
+                && !matchesDigest(emailId, options);
+    }
+
+    private boolean matchesDigest(EmailId emailId, ImportOptions options) {
+        StoredEmail email = mailbox.getEmails().get(emailId);
         MessageDigest digest = DigestUtils.getSha256Digest();
         for (int start = 0; start < email.sizeBytes(); start += EmailUploader.CHUNK_SIZE_BYTES) {
             int end = Math.min(email.sizeBytes(), start + EmailUploader.CHUNK_SIZE_BYTES);
-            digest.update(mailbox.getEmails()
-                    .read(imported.emailId(), email, start, end)
-                    .asReadOnlyByteBuffer());
+            digest.update(mailbox.getEmails().read(emailId, email, start, end).asReadOnlyByteBuffer());
         }
         return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
     }

@@ -10,12 +10,17 @@ import static org.mailrewind.shard.machine.Requests.select;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.kv.WriteBuffer;
 
 /** What mailbox creation and imports write at each feature level. */
 class ImportTest {
@@ -51,6 +56,37 @@ class ImportTest {
             shard.write(request);
             shard.write(addFlags(select(TestShard.INBOX, UidSet.of(1)), "\\Deleted"));
             shard.write(expunge(select(TestShard.INBOX, UidSet.of(1))));
+            shard.write(request);
+            assertThat(shard.listMessages("INBOX")).hasSize(expectedCount);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 1", "true, true, 1", "true, false, 2"})
+    void aRepeatedImportRestoresAnEmailWithAPlaceholder(boolean isSalvaged, boolean isIntact, int expectedCount)
+            throws IOException {
+        MailboxRequest.Builder request = append("INBOX", "imported");
+        request.getAppendBuilder()
+                .getImportOptionsBuilder()
+                .setFingerprint(ByteString.copyFromUtf8("file"))
+                .setEmailDigest(ByteString.copyFrom(DigestUtils.sha256(
+                        request.getAppend().getContent().getData().toByteArray())));
+        try (TestShard shard = openShard(FeatureLevel.RELEASE_0_3)) {
+            MailboxRequest.Builder firstRequest = request.clone();
+            firstRequest.getAppendBuilder().setContent(Requests.createEmail(isIntact ? "imported" : "placeholder"));
+            shard.write(firstRequest);
+        }
+        if (isSalvaged) {
+            try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                    Database database = new Database(engine, directory);
+                    WriteBuffer rows = database.openWriteBuffer()) {
+                // Keys.LOST_CONTENT, with the highest email id that has a placeholder.
+                rows.put(Family.META, new byte[] {'L'}, new byte[] {1});
+                rows.commit();
+            }
+        }
+        try (TestShard shard = new TestShard(directory, 32 << 20)) {
+            shard.write(request);
             shard.write(request);
             assertThat(shard.listMessages("INBOX")).hasSize(expectedCount);
         }
