@@ -15,7 +15,11 @@ Keeping all mail in every case was rejected: it needs room for the whole shard, 
 **Cost.** A survivor that had crashed knows only its last flushed position, so more mail is kept than was lost, also by a moved replica that missed a lossless resume.
 Its import can return mail that was deleted after the recovery.
 
-**Not covered,** by reading: damage to older mail on the survivor that nobody has detected when the others are discarded.
+**Two more of this kind,** found by a model's reading. A mailbox that only the discarded history had deleted was skipped, and is now kept. A moved replica kept nothing
+after a recovery by 0.2.0, which logs no gap; both sides now derive the number of such recoveries from their terms. `KeptDataTest.mailOfADeletedMailboxIsKept` and
+`ReplicatedShardTest.movedReplicaKeepsItsMailAfterARecoveryWithoutAGap` failed with these fixes disabled. Neither case was run on real processes.
+
+**Not covered,** by reading: a moved replica that returns below feature level 3, and damage to older mail on the survivor that nobody has detected when the others are discarded.
 
 **Tests.** `ShardReplicaTest.gapSharesOnlyIntactVerbsThatWereCommittedBeforeTheRecovery` failed in both cases when the gap took the last position.
 `returning_replicas_erase_intact_body.py` and `paused_survivor_erases_lost_mail.py` pass.

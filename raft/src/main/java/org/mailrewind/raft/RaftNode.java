@@ -81,6 +81,11 @@ public interface RaftNode extends AutoCloseable {
      */
     default void setProposalGuard(Function<BooleanSupplier, Optional<String>> guard) {}
 
+    /** Returns the term of the last entry of a stopped replica, or zero if it has none. */
+    default long getLastLogTerm(String groupId) throws IOException {
+        return 0;
+    }
+
     /** Applies the whole log of a stopped group to its state, and calls {@link StateMachine#keepDiscardedState}. Blocks. */
     default void keepDiscardedState(String groupId, StateMachine<?, ?> stateMachine) throws IOException {}
 

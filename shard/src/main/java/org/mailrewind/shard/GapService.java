@@ -291,10 +291,27 @@ final class GapService {
                         && (history.getLastLogIndex() <= laterGaps.getFirst().lastIndex()
                                 || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity)));
         ControlResponse.Builder response = ControlResponse.newBuilder();
-        gaps.forEach(gap -> response.addGaps(toProto(gap)));
+        response.addAllGaps(describeGaps(gaps, term));
         return isCovered
                 ? completedFuture(response.build())
                 : submitGap(true, 0).thenApply(_ -> response.build());
+    }
+
+    /** Returns {@code gaps}, and one further element if a forced recovery before {@code term} has none. */
+    static List<Gap> describeGaps(List<HistoryGap> gaps, long term) {
+        List<Gap> result =
+                new ArrayList<>(gaps.stream().map(GapService::toProto).toList());
+        long recordedCount = gaps.stream()
+                .filter(gap -> Epochs.isRecoveryBetween(0, gap.term()))
+                .mapToLong(gap -> Epochs.getEpoch(gap.term()))
+                .distinct()
+                .count();
+        long unrecordedCount = Epochs.countRecoveries(term) - recordedCount;
+        if (unrecordedCount > 0) {
+            result.add(
+                    Gap.newBuilder().setUnrecordedRecoveryCount(unrecordedCount).build());
+        }
+        return result;
     }
 
     static Gap toProto(HistoryGap gap) {

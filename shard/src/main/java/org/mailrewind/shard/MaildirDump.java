@@ -66,7 +66,7 @@ final class MaildirDump {
 
     private void writeMailbox(ShardReader shard, StoredAccount account, long position) {
         StoredMailbox mailbox = shard.findMailbox(account.id());
-        if (mailbox == null || mailbox.isDeleted() || mailbox.getVersion() <= position) {
+        if (mailbox == null || mailbox.getVersion() <= position) {
             return;
         }
         String name = URLEncoder.encode(account.address(), UTF_8).replace("%40", "@");

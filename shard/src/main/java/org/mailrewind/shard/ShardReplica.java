@@ -295,7 +295,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     /** Keeps the mail that a leader with {@code leaderGaps} may lack. Call it instead of {@link #start}. */
     void keepUnsharedMail(List<Gap> leaderGaps) throws IOException {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica has moved"));
-        if (!read(view -> KeptData.listGaps(view).equals(leaderGaps))) {
+        long term = raftNode.getLastLogTerm(getGroupId(shard));
+        if (!read(view -> GapService.describeGaps(view.listGaps(), term).equals(leaderGaps))) {
             leaderHistory = new KeptData.LeaderHistory(false, leaderGaps);
             raftNode.keepDiscardedState(getGroupId(shard), stateMachine);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,12 @@ class KeptDataTest {
     }
 
     @Test
+    void mailOfADeletedMailboxIsKept() throws IOException {
+        TestShardFiles.createDeletedMailbox(root.resolve("shard-0"), 0, Duration.ZERO);
+        assertThat(countKeptMessages(KeptData.LeaderHistory.UNKNOWN)).isOne();
+    }
+
+    @Test
     void mailAfterALostTimeCorrectionIsKept() throws IOException {
         TestShardFiles.createCorrectedMailbox(root.resolve("shard-0"));
         Gap gap = Gap.newBuilder()
@@ -44,14 +51,19 @@ class KeptDataTest {
                 .setSharedPosition(2)
                 .setStartPosition(2)
                 .build();
+        assertThat(countKeptMessages(new KeptData.LeaderHistory(false, List.of(gap))))
+                .isEqualTo(2);
+    }
+
+    private long countKeptMessages(KeptData.LeaderHistory leader) throws IOException {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, root.resolve("shard-0"));
                 ShardView view = new ShardView(database.openBulkSnapshot())) {
-            new KeptData(root).keepMail(0, view, new KeptData.LeaderHistory(false, List.of(gap)), 0);
+            new KeptData(root).keepMail(0, view, leader, 0);
         }
 
         try (Stream<Path> files = Files.walk(root)) {
-            assertThat(files.filter(file -> file.getParent().endsWith("cur"))).hasSize(2);
+            return files.filter(file -> file.getParent().endsWith("cur")).count();
         }
     }
 }

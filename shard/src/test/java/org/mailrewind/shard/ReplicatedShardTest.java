@@ -211,6 +211,23 @@ class ReplicatedShardTest {
         assertThat(countMessages()).isEqualTo(3);
     }
 
+    @Test
+    void movedReplicaKeepsItsMailAfterARecoveryWithoutAGap() throws Exception {
+        Node node = nodes.getFirst();
+        waitUntilServing(node);
+        long stateIndex = 0;
+        for (Node other : nodes) {
+            stateIndex = Math.max(stateIndex, getGroup(other, 0).getStateIndex());
+        }
+        long expectedIndex = stateIndex;
+        waitUntil(() -> getGroup(node, 0).getStateIndex() >= expectedIndex);
+
+        node.host().keepUnsharedMail(0, GapService.describeGaps(List.of(), 5));
+        assertThat(node.directory().resolve("kept")).doesNotExist();
+        node.host().keepUnsharedMail(0, GapService.describeGaps(List.of(), (1L << Integer.SIZE) + 1));
+        assertThat(node.directory().resolve("kept")).isDirectoryRecursivelyContaining("glob:**/cur/*");
+    }
+
     /** The checkpoint shares the emptied segment, so it does not open. */
     @ParameterizedTest(name = "the database opens: {0}")
     @ValueSource(booleans = {false, true})

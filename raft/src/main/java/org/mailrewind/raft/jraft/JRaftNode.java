@@ -30,6 +30,7 @@ import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.raft.wal.WriteAheadLog;
@@ -258,6 +259,16 @@ public final class JRaftNode implements RaftNode {
             runToCompletion(List.of(supervisor::stop));
             replicas.remove(groupId, supervisor);
         }
+    }
+
+    @Override
+    public long getLastLogTerm(String groupId) throws IOException {
+        GroupDirectory directory = getDirectory(groupId);
+        directory.create();
+        GroupLog groupLog = log.openGroup(groupId);
+        return Math.max(
+                groupLog.getEntryTerm(groupLog.getLastIndex()),
+                directory.findLatestCheckpoint().flatMap(Checkpoint::findTerm).orElse(0L));
     }
 
     @Override
