@@ -38,14 +38,6 @@ public final class PendingReturns {
                         && !copy.folder().equals(returnFolder));
     }
 
-    /** Returns whether {@code copy}, which has {@code entry}, lets the removal of a message with {@code returnFolder} take effect. */
-    public static boolean isRemaining(Message copy, PendingReturn entry, String returnFolder) {
-        return !isBeingDeleted(copy, returnFolder)
-                && (!entry.getDisposalCopy()
-                        || !entry.getFolder().isEmpty()
-                        || UndoRules.endsReturnFolder(returnFolder, copy.folder()));
-    }
-
     /** Returns the entries of the messages that the applied verbs have named, created or listed. */
     public Map<MessageId, PendingReturn> getEntries() {
         return Collections.unmodifiableMap(entries);
@@ -82,14 +74,10 @@ public final class PendingReturns {
                         : verb.getAppend().getFolder();
                 PendingReturn source = applyTransfer(named, destination, findMessage, lastUndo);
                 if (!isUnprotectedForwardedCopy(named, source, destination)) {
-                    putCopy(
-                            position,
-                            index,
-                            verb,
-                            DisposalFolders.contains(destination, RulesVersion.V3)
-                                    ? source.toBuilder().setDisposalCopy(true).build()
-                                    : source);
+                    putCopy(position, index, verb, source);
                 }
+            } else if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
+                named.getGroupMessagesList().forEach(other -> inheritFolder(new MessageId(other.getMessageId()), getEntry(id)));
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);
                 named.getGroupMessagesList().forEach(other -> clearFolder(new MessageId(other.getMessageId())));
@@ -200,6 +188,12 @@ public final class PendingReturns {
                 && source.getFolder().isEmpty()
                 // Otherwise the copy has a live row, which this timeline must overwrite.
                 && named.getPendingReturn().getFolder().isEmpty();
+    }
+
+    private void inheritFolder(MessageId id, PendingReturn removed) {
+        if (getEntry(id).getFolder().isEmpty() && !removed.getFolder().isEmpty()) {
+            entries.put(id, getEntry(id).toBuilder().setFolder(removed.getFolder()).setUndo(removed.getUndo()).build());
+        }
     }
 
     private void putCopy(long position, int ordinal, Verb verb, PendingReturn source) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
@@ -19,6 +20,7 @@ import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.GroupMessage;
 import org.mailrewind.model.proto.Move;
+import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
@@ -52,14 +54,19 @@ final class ReturnFolders {
      */
     int applyRemoval(Verb.Builder removal, List<Selected> selection) {
         Map<MessageId, PendingReturn> returning = new TreeMap<>();
-        Map<MessageId, List<Long>> deletedIdsByLastId = new HashMap<>();
+        Map<MessageId, NamedMessage> groupFieldsById = new HashMap<>();
         Set<MessageId> selectedIds = collectIds(selection);
-        for (Candidate last : listLastInGroups(selection, selectedIds)) {
-            if (last.mayReturn()) {
-                returning.put(last.id(), last.row());
-            } else {
-                deletedIdsByLastId.put(last.id(), listDeletedCopyIds(last, selectedIds));
+        for (Candidate candidate : listCandidates(selection)) {
+            List<Message> remaining = streamRemainingMessages(candidate.row(), selectedIds).toList();
+            NamedMessage.Builder fields = NamedMessage.newBuilder();
+            if (remaining.isEmpty() && candidate.mayReturn()) {
+                returning.put(candidate.id(), candidate.row());
+            } else if (remaining.isEmpty()) {
+                fields.setLastInGroup(true).addAllDeletedGroupMessageIds(listDeletedCopyIds(candidate, selectedIds));
+            } else if (remaining.stream().map(Message::folder).noneMatch(List.of(FolderNames.INBOX, candidate.row().getFolder())::contains)) {
+                fields.addGroupMessages(createGroupMessage(remaining.getLast().id()));
             }
+            groupFieldsById.put(candidate.id(), fields.build());
         }
         if (!returning.isEmpty()) {
             returnMessages(returning);
@@ -68,7 +75,7 @@ final class ReturnFolders {
                 .filter(selected -> !returning.containsKey(selected.message().id()))
                 .toList();
         if (!removed.isEmpty() || removal.hasDeleteFolder()) {
-            log.apply(removal, removed, deletedIdsByLastId);
+            log.apply(removal, removed, groupFieldsById);
         }
         FollowUps.reportReturned(log.shard(), mailbox, removal.build(), returning);
         return removed.size();
@@ -102,11 +109,12 @@ final class ReturnFolders {
         return table.listGroup(row.getGroupId()).stream()
                 .filter(id -> !id.equals(messageId) && mailbox.getMessage(id) != null)
                 .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT)
-                .map(id -> GroupMessage.newBuilder()
-                        .setMessageId(id.value())
-                        .setPendingReturn(Objects.requireNonNull(table.findRow(id)))
-                        .build())
+                .map(this::createGroupMessage)
                 .toList();
+    }
+
+    private GroupMessage createGroupMessage(MessageId id) {
+        return GroupMessage.newBuilder().setMessageId(id.value()).setPendingReturn(Objects.requireNonNull(log.findPendingReturn(id))).build();
     }
 
     private boolean isSourceWithoutCopy(Selected selected, Set<MessageId> selectedIds) {
@@ -116,15 +124,15 @@ final class ReturnFolders {
         return row != null
                 && !row.getFolder().isEmpty()
                 && InteractionFlags.isCopied(mailbox.toMessage(selected.message()), mailbox.getLastUndo())
-                && !hasRemainingCopy(row, selectedIds);
+                && streamRemainingMessages(row, selectedIds).findAny().isEmpty();
     }
 
     private static Set<MessageId> collectIds(List<Selected> selection) {
         return selection.stream().map(selected -> selected.message().id()).collect(Collectors.toSet());
     }
 
-    /** Returns one message of each group that has none left without {@code selection}, other than those being deleted. */
-    private List<Candidate> listLastInGroups(List<Selected> selection, Set<MessageId> selectedIds) {
+    /** Returns the last message of each group in {@code selection}, preferring one that may return. */
+    private List<Candidate> listCandidates(List<Selected> selection) {
         Map<Long, Candidate> candidatesByGroup = new HashMap<>();
         for (Selected selected : selection) {
             PendingReturn row = log.findPendingReturn(selected.message().id());
@@ -136,21 +144,16 @@ final class ReturnFolders {
                         (earlier, later) -> earlier.mayReturn() && !later.mayReturn() ? earlier : later);
             }
         }
-        return candidatesByGroup.values().stream()
-                .filter(candidate -> !hasRemainingCopy(candidate.row(), selectedIds))
-                .toList();
+        return List.copyOf(candidatesByGroup.values());
     }
 
-    private boolean hasRemainingCopy(PendingReturn row, Set<MessageId> removedIds) {
+    private Stream<Message> streamRemainingMessages(PendingReturn row, Set<MessageId> removedIds) {
         return new ReturnFolderTable(mailbox)
                 .listGroup(row.getGroupId()).stream()
                         .filter(id -> !removedIds.contains(id))
                         .map(mailbox::getMessage)
-                        .anyMatch(copy -> copy != null
-                                && PendingReturns.isRemaining(
-                                        copy,
-                                        Objects.requireNonNull(log.findPendingReturn(copy.id())),
-                                        row.getFolder()));
+                        .filter(copy -> copy != null && !PendingReturns.isBeingDeleted(copy, row.getFolder()))
+                        .limit(MAX_RECORDED_GROUP_MESSAGE_COUNT);
     }
 
     /** Replay tracks each of these messages if it remains on its timeline, since it then differs from the live one. */

@@ -38,8 +38,8 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
         return apply(verb, selection, Map.of());
     }
 
-    /** @param deletedIdsByLastId the {@code deleted_group_message_ids} of each message that is {@code last_in_group} */
-    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Map<MessageId, List<Long>> deletedIdsByLastId) {
+    /** @param groupFieldsById the fields of each named message that describe its group, for a removal */
+    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Map<MessageId, NamedMessage> groupFieldsById) {
         boolean hasPendingReturns = false;
         Set<MessageId> forwardedIds = new HashSet<>();
         for (Selected selected : selection) {
@@ -70,11 +70,8 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 hasPendingReturns = true;
                 named = named.toBuilder()
                         .setPendingReturn(entry)
-                        .setLastInGroup(deletedIdsByLastId.containsKey(
-                                selected.message().id()))
-                        .addAllDeletedGroupMessageIds(deletedIdsByLastId.getOrDefault(
-                                selected.message().id(), List.of()))
-                        .addAllGroupMessages(
+                        .mergeFrom(groupFieldsById.getOrDefault(selected.message().id(), NamedMessage.getDefaultInstance()))
+.addAllGroupMessages(
                                 verb.getSetFlags().getBodyFetched()
                                         ? new ReturnFolders(this)
                                                 .listOtherMessages(

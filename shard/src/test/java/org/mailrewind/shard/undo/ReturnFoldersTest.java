@@ -488,7 +488,7 @@ class ReturnFoldersTest extends UndoFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"Archive", "INBOX"})
-    void copyFromTrashWithoutAPendingReturnCountsAsRemainingOnlyInInbox(String destination) {
+    void copyFromTrashTakesOverThePendingReturnOutsideInbox(String destination) {
         call(Requests.move(selectAll("Junk"), TRASH));
         runUndo(createFilterRepair("keep;"));
         runUndo(Repair.newBuilder().addRevertedUndos(1));
@@ -553,6 +553,32 @@ class ReturnFoldersTest extends UndoFixture {
         call(Requests.expunge(selectAll("Archive")));
 
         runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void reinstatedCopyFromBeforeTheCutoverTakesOverThePendingReturn() {
+        call(Requests.copy(selectAll("Junk"), "Archive").setClientAddress(OTHER_CLIENT));
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.move(selectRetiredUid(), TRASH));
+        emptyFolder(TRASH);
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+
+        emptyFolder("Archive");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void groupMessageOfAnEarlierTimelineTakesOverThePendingReturn() {
+        call(Requests.copy(selectAll("Junk"), "Drafts").setClientAddress(OTHER_CLIENT));
+        call(Requests.move(selectAll("Junk"), TRASH));
+        call(Requests.move(selectAll("Drafts"), "Archive"));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+
+        List.of(TRASH, "Archive").forEach(this::emptyFolder);
 
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverVersion the latest rules version of the server that logged the verb
  * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
  * @param lastInGroups for a removal, the messages that were the last of their groups live, each with its group's deleted ones
+ * @param successors for a removal, the remaining message that takes over the pending return of a named one
  * @param openedGroup for an opening, the messages that the group of its message had live
  */
 public record Entry(
@@ -25,6 +26,7 @@ public record Entry(
         List<Named> messages,
         Set<MessageKey> skipped,
         Map<MessageKey, List<MessageKey>> lastInGroups,
+        Map<MessageKey, MessageKey> successors,
         List<MessageKey> openedGroup) {
 
     /**

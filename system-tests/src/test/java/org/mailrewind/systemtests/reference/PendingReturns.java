@@ -20,10 +20,6 @@ public final class PendingReturns {
 
     final Map<MessageKey, Return> returns = new HashMap<>();
     final Map<MessageKey, Long> groupIds = new HashMap<>();
-
-    /** The copies that were made in a disposal folder, and their copies. */
-    private final Set<MessageKey> disposalCopies = new TreeSet<>();
-
     private final Timeline timeline;
 
     PendingReturns(Timeline timeline) {
@@ -33,6 +29,7 @@ public final class PendingReturns {
     /** Must precede the verb's effect on the messages. */
     void applyVerb(Entry entry) {
         entry.openedGroup().forEach(returns::remove);
+        entry.successors().forEach((removed, successor) -> returns.computeIfAbsent(successor, _ -> returns.get(removed)));
         for (Named message : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(message));
@@ -49,8 +46,6 @@ public final class PendingReturns {
     /** Makes this the live timeline's state, in place of {@code previous}. */
     void replaceLive(PendingReturns previous, long undo) {
         groupIds.putAll(previous.groupIds);
-        disposalCopies.removeAll(previous.groupIds.keySet());
-        disposalCopies.addAll(previous.disposalCopies);
         returns.replaceAll((key, pending) -> {
             Return earlier = previous.returns.get(key);
             return earlier != null && earlier.folder().equals(pending.folder())
@@ -67,23 +62,29 @@ public final class PendingReturns {
 
     /** Returns the one of {@code removed}, for each group, that no remaining message stands in for. */
     Set<MessageKey> findLastInGroups(List<MessageKey> removed) {
+        Set<MessageKey> keys = chooseOnePerGroup(removed);
+        keys.removeIf(key -> hasRemainingMessage(listOthersInGroup(key, removed), key));
+        return keys;
+    }
+
+    /** Returns the newest remaining message for one of {@code removed} per group, unless one remains where it belongs. */
+    Map<MessageKey, MessageKey> findSuccessors(List<MessageKey> removed) {
+        Map<MessageKey, MessageKey> successors = new HashMap<>();
+        for (MessageKey key : chooseOnePerGroup(removed)) {
+            List<String> returnFolders = List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
+            List<MessageKey> remaining = listOthersInGroup(key, removed).stream().filter(other -> hasRemainingMessage(List.of(other), key)).sorted().toList();
+            if (!remaining.isEmpty() && remaining.stream().noneMatch(other -> returnFolders.contains(timeline.messages.get(other).folder()))) {
+                successors.put(key, remaining.getLast());
+            }
+        }
+        return successors;
+    }
+
+    private Set<MessageKey> chooseOnePerGroup(List<MessageKey> removed) {
         Map<Long, MessageKey> lastByGroup = new HashMap<>();
         removed.stream().filter(groupIds::containsKey).forEach(key -> lastByGroup.put(groupIds.get(key), key));
         removed.stream().filter(this::mayReturn).forEach(key -> lastByGroup.put(groupIds.get(key), key));
-        lastByGroup.values().removeIf(key -> hasRemainingMessageLive(key, removed));
         return new TreeSet<>(lastByGroup.values());
-    }
-
-    private boolean hasRemainingMessageLive(MessageKey key, List<MessageKey> excluded) {
-        List<String> returnFolders =
-                List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
-        List<MessageKey> others = listExistingInGroup(key).stream()
-                .filter(other -> !excluded.contains(other))
-                .filter(other -> !disposalCopies.contains(other)
-                        || returns.containsKey(other)
-                        || returnFolders.contains(timeline.messages.get(other).folder()))
-                .toList();
-        return hasRemainingMessage(others, key);
     }
 
     /** Returns whether one of {@code others} stands in for {@code key}. */
@@ -124,7 +125,7 @@ public final class PendingReturns {
                 .map(Named::key)
                 .filter(key -> returns.containsKey(key)
                         && timeline.isCopiedWhileDisplaced(key)
-                        && !hasRemainingMessageLive(key, moved))
+                        && !hasRemainingMessage(listOthersInGroup(key, moved), key))
                 .toList();
     }
 
@@ -142,9 +143,6 @@ public final class PendingReturns {
     void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
         groupIds.compute(copyKey, (_, _) -> groupIds.get(sourceKey));
         returns.compute(copyKey, (_, _) -> returns.get(sourceKey));
-        if (disposalCopies.contains(sourceKey)) {
-            disposalCopies.add(copyKey);
-        }
     }
 
     private List<MessageKey> listOthersInGroup(MessageKey key, List<MessageKey> excluded) {
@@ -159,9 +157,6 @@ public final class PendingReturns {
                 || !DISPOSAL_FOLDERS.contains(destination)
                 || returns.containsKey(source.key())) {
             inheritReturn(source.key(), copyKey);
-        }
-        if (groupIds.containsKey(copyKey) && DISPOSAL_FOLDERS.contains(destination)) {
-            disposalCopies.add(copyKey);
         }
     }
 

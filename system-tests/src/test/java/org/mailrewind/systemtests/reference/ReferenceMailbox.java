@@ -222,6 +222,7 @@ public final class ReferenceMailbox {
         PendingReturns pendingReturns = live.pendingReturns;
         List<MessageKey> keys = messages.stream().map(Named::key).toList();
         Set<MessageKey> lastInGroups = pendingReturns.findLastInGroups(keys);
+        Map<MessageKey, MessageKey> successors = pendingReturns.findSuccessors(keys);
         Map<MessageKey, PendingReturns.Return> returning = new TreeMap<>();
         lastInGroups.stream()
                 .filter(pendingReturns::mayReturn)
@@ -244,6 +245,7 @@ public final class ReferenceMailbox {
                 .toList();
         if (!removed.isEmpty() || verb instanceof Verb.DeleteFolder) {
             Entry entry = addEntry(client, operationId, verb, removed);
+            entry.successors().putAll(successors);
             lastInGroups.forEach(key -> entry.lastInGroups().put(key, pendingReturns.listDeletedInGroup(key, keys)));
             applyLive(entry);
         }
@@ -352,6 +354,7 @@ public final class ReferenceMailbox {
                 verb,
                 messages,
                 new TreeSet<>(),
+                new TreeMap<>(),
                 new TreeMap<>(),
                 verb instanceof Verb.SetFlags write && write.isOpening()
                         ? live.pendingReturns.listExistingInGroup(
