@@ -55,8 +55,8 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .setSkipped(selected.skipsDeletion())
                         .build();
             }
-            if (verb.getSetFlags().getBodyFetched() && selected.message().forwardedSinceUndo() != 0 && isAtLevel3()) {
-                named = named.toBuilder().setHasRetiredUid(true).build();
+            if (verb.getSetFlags().getBodyFetched() && isAtLevel3()) {
+                named = named.toBuilder().setUnderVersion3(true).setHasRetiredUid(selected.message().forwardedSinceUndo() != 0).build();
             }
             PendingReturn entry = findPendingReturn(selected.message().id());
             if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {

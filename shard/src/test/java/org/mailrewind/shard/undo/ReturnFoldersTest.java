@@ -14,6 +14,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
@@ -581,6 +582,17 @@ class ReturnFoldersTest extends UndoFixture {
         List.of(TRASH, "Archive").forEach(this::emptyFolder);
 
         assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void skippedForwardedDeletionKeepsSeenOnMailOpenedInItsNewFolder() {
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.addFlags(selectRetiredUid(), "\\Seen"));
+        call(createOpening("INBOX"));
+
+        call(Requests.addFlags(selectRetiredUid(), "\\Deleted"));
+
+        assertThat(listFollowUpRecords()).extracting(change -> change.getAfter().getFlags().getSystem()).containsExactly(Flags.SEEN);
     }
 
     private void purgeFolder(String name) {

@@ -557,6 +557,7 @@ final class Timeline {
         }
         if (verb.isOpening() && entry.serverVersion() >= 3) {
             openedBeforeForwarding.add(key);
+            gainedSeen.remove(key);
         }
         if (displaced
                 && entry.messages().size() == 1
