@@ -73,7 +73,7 @@ final class MessageCommands {
 
     MailboxResponse storeFlags(StoreFlags request) {
         Page page = Selector.select(
-                mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
+                log, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
         boolean guardsDeletion = log.isAtLevel3()
                 && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
                 && Flags.hasAny(request.getFlags(), Flags.DELETED);
@@ -210,7 +210,7 @@ final class MessageCommands {
 
     MailboxResponse copy(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
-        Page page = selectSources(request);
+        Page page = requireComplete(Selector.selectCopySources(log, request.getSelection(), truncationUid));
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         // A later page has no reservation if the mailbox had no quota when its COPY began.
         if (mailbox.getQuotaBytes() != 0
@@ -228,8 +228,7 @@ final class MessageCommands {
         return finishTransfer(page, request.getSelection().getFolderId(), destination, placed);
     }
 
-    private Page selectSources(TransferMessages request) {
-        Page page = Selector.select(mailbox, request.getSelection(), truncationUid, KeywordLimit.of(log));
+    private Page requireComplete(Page page) {
         if (log.isAtLevel3()) {
             page.checkComplete();
         }
@@ -261,7 +260,8 @@ final class MessageCommands {
 
     MailboxResponse move(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
-        return move(selectSources(request), request.getSelection().getFolderId(), destination);
+        Page page = Selector.select(log, request.getSelection(), truncationUid, KeywordLimit.of(log));
+        return move(requireComplete(page), request.getSelection().getFolderId(), destination);
     }
 
     MailboxResponse move(Page page, long sourceId, Folder destination) {

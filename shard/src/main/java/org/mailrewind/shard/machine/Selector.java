@@ -3,14 +3,14 @@ package org.mailrewind.shard.machine;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -33,6 +33,9 @@ public final class Selector {
 
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
     private static final int MAX_CHECKED_REDIRECT_COUNT = 4 * PAGE_MESSAGE_COUNT;
+
+    /** Bounds the search for another message of a delivery. */
+    private static final int MAX_CHECKED_ORDINAL_COUNT = 32;
 
     /**
      * @param spannedUids the selection's {@code spanned_uids} that it does not name
@@ -87,6 +90,12 @@ public final class Selector {
     /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
     private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
 
+    /** Whether a message's own UID takes precedence over its retired ones. */
+    private boolean prefersPresentUid;
+
+    /** Whether the UID of a message that a cutover removed selects another message of its delivery. */
+    private boolean replacesRemovedMessage;
+
     private UidSet requiredUids = UidSet.EMPTY;
     private UidSet spannedUids = UidSet.EMPTY;
     private UidSet rejectedRanges = UidSet.EMPTY;
@@ -108,7 +117,7 @@ public final class Selector {
 
     /** Answers {@code measure_messages}. */
     public static void measurePage(StoredMailbox mailbox, Selection selection, MailboxResponse.Builder response) {
-        Page page = select(mailbox, selection, 0, new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0));
+        Page page = new Selector(mailbox, selection.getFolderId(), new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0)).selectPage(selection, 0);
         page.checkComplete();
         response.setSizeBytes(page.getSizeBytes()).setResumeUid((int) page.resumeUid());
     }
@@ -120,17 +129,30 @@ public final class Selector {
         return selector.createPage(0);
     }
 
-    static Page select(StoredMailbox mailbox, Selection selection, long truncationUid, KeywordLimit limit) {
-        Selector selector = new Selector(mailbox, selection.getFolderId(), limit);
-        UidSet uids = selector.getNamedUids(selection);
-        selector.addPresent(uids);
-        selector.addForwarded(uids, (_, _) -> true);
-        selector.requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
-        selector.spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
+    static Page select(VerbLog log, Selection selection, long truncationUid, KeywordLimit limit) {
+        Selector selector = new Selector(log.mailbox(), selection.getFolderId(), limit);
+        selector.prefersPresentUid = log.isAtLevel3();
+        return selector.selectPage(selection, truncationUid);
+    }
+
+    /** A COPY that has begun cannot be refused, so its later pages copy the email of a removed message from another one. */
+    static Page selectCopySources(VerbLog log, Selection selection, long truncationUid) {
+        Selector selector = new Selector(log.mailbox(), selection.getFolderId(), KeywordLimit.of(log));
+        selector.prefersPresentUid = log.isAtLevel3();
+        selector.replacesRemovedMessage = log.isAtLevel3() && selection.getResumed();
+        return selector.selectPage(selection, truncationUid);
+    }
+
+    private Page selectPage(Selection selection, long truncationUid) {
+        UidSet uids = getNamedUids(selection);
+        addPresent(uids);
+        addForwarded(uids, (_, _) -> true);
+        requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
+        spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
         if (!selection.getResumed() || !selection.hasSpannedUids()) {
-            selector.checkFolderKnown();
+            checkFolderKnown();
         }
-        return selector.createPage(truncationUid);
+        return createPage(truncationUid);
     }
 
     /** Selects messages by their retired UIDs only. */
@@ -269,6 +291,11 @@ public final class Selector {
             }
             mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
                 StoredMessage message = follow(redirect);
+                StoredMessage replacement = replacesRemovedMessage && redirect.state() == UidRedirect.State.REMOVED ? findDeliveredMessage(redirect.messageId().getPosition()) : null;
+                if (replacement != null) {
+                    candidates.put(redirect.uid(), new Selected(replacement, redirect, mailbox.getFolders().get(replacement.folderId()).getName()));
+                    return countKeywords(redirect.uid(), replacement) && hasCapacity.getAsBoolean();
+                }
                 if (message == null && mayBeRemovedByCutover(redirect)) {
                     firstRemovedUid = Math.min(firstRemovedUid, redirect.uid());
                 }
@@ -281,6 +308,14 @@ public final class Selector {
                 return (message == null || countKeywords(redirect.uid(), message)) && hasCapacity.getAsBoolean();
             });
         }
+    }
+
+    private @Nullable StoredMessage findDeliveredMessage(long emailId) {
+        return IntStream.range(0, MAX_CHECKED_ORDINAL_COUNT)
+                .mapToObj(ordinal -> mailbox.getMessages().find(MessageId.of(emailId, ordinal)))
+                .filter(message -> message != null && message.emailId().value() == emailId)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Nothing records whether a later cutover or a verb removed a message that an earlier cutover had moved. */
@@ -307,8 +342,7 @@ public final class Selector {
 
     private Page createPage(long truncationUid) {
         long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
-        List<Selected> messages = new ArrayList<>();
-        Set<MessageId> ids = new HashSet<>();
+        Map<MessageId, Selected> messagesById = new LinkedHashMap<>();
         int count = 0;
         int foundCount = 0;
         for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
@@ -322,13 +356,14 @@ public final class Selector {
             Selected selected = candidate.getValue();
             if (selected != null) {
                 foundCount++;
-                if (ids.add(selected.message().id())) {
-                    messages.add(selected);
+                if (prefersPresentUid && selected.redirect() == null) {
+                    messagesById.remove(selected.message().id());
                 }
+                messagesById.putIfAbsent(selected.message().id(), selected);
             }
         }
         return new Page(
-                messages,
+                List.copyOf(messagesById.values()),
                 spannedUids,
                 endUid == Long.MAX_VALUE ? 0 : endUid,
                 firstRemovedUid < endUid

@@ -595,6 +595,31 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listFollowUpRecords()).extracting(change -> change.getAfter().getFlags().getSystem()).containsExactly(Flags.SEEN);
     }
 
+    @Test
+    void presentUidTakesPrecedenceOverARetiredUidOfTheSameMessage() {
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+
+        call(Requests.addFlags(Requests.select(getFolderId("Junk"), UidSet.ofRange(1, 2)), "\\Deleted"));
+        call(Requests.expunge(selectAll("Junk")));
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void laterPageOfACopyCopiesTheEmailOfARemovedSurplusMessage() {
+        directive.setRewindPoint(createSnapshot());
+        activateFilter("keep; fileinto \"Junk\";");
+        deliverEmail("spam");
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.of(1), ShownLevel.SHOWN_LEVEL_METADATA));
+        runUndo(createFilterRepair("fileinto \"Junk\";"));
+
+        call(Requests.copy(Requests.select(getFolderId("INBOX"), UidSet.of(1)).setResumed(true), "Archive"));
+
+        assertThat(listMessages()).containsExactly("Archive: spam", "Junk: invoice", "Junk: spam");
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+    }
+
     private void purgeFolder(String name) {
         ControlRequest.Builder purge = ControlRequest.newBuilder();
         purge.getPurgeBuilder().setOperationId(1).setFolder(name).setReceivedBeforeMs(Long.MAX_VALUE);

@@ -407,6 +407,9 @@ final class MailboxActions {
                     // A client that has never fetched a message can name it only by its sequence number.
                     statistics.count("forwarded sequence numbers");
                 }
+                if (forward == null && model.getRulesVersion() >= 3) {
+ messages.remove(key);
+ }
                 messages.putIfAbsent(
                         key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
             }
