@@ -118,6 +118,7 @@ record ProtectedDeletion(
     boolean mustReturnLive(Interval removal) {
         return mustLoseReturnFolder(removal)
                 && mustSurviveRemoval()
+                && writes.stream().noneMatch(this::mayCopyIntoGroup)
                 && streamLiveFilters(removal).noneMatch(EmailModel::isFaulty);
     }
 
@@ -154,6 +155,13 @@ record ProtectedDeletion(
     boolean mayBeRestoredByCutover(Interval removal) {
         return mayHaveReturnedBefore(Repair.NEVER)
                 || (mayHavePendingReturn() && mayHaveCutover(removal, Repair.NEVER, this::mayRepair));
+    }
+
+    /** A copy of a displaced or forwarded source joins its group, and then lets the live removal take effect. */
+    private boolean mayCopyIntoGroup(Write write) {
+        Write.Source source = write.source();
+        return write.verb() == Write.Verb.COPY
+                && (streamDisplacedWrites().anyMatch(write::equals) || (source != null && mayHaveCutover(source.listing(), write.interval(), _ -> true)));
     }
 
     private boolean mayReturn() {

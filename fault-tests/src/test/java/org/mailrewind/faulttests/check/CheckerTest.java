@@ -219,6 +219,27 @@ class CheckerTest {
         assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6"))).isEqualTo(!precedesRepair);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertMustKeepAnEarlierReturnOrRemoval(boolean isCopied) {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        if (isCopied) {
+            addWrite(Write.Verb.COPY, "Drafts", 30, Outcome.ACKNOWLEDGED);
+            writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+        }
+        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(60, new Repair(Repair.Kind.FULL), 3);
+        addWrite(Write.Verb.MOVE, "Archive", 80, Outcome.ACKNOWLEDGED);
+        writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(75, 77), Write.BodyState.NOT_SHOWN)));
+        addUndo(90, new Repair(Repair.Kind.FULL), 3);
+        addDeletion(110);
+        addUndo(120, new Repair(Repair.Kind.REVERT), 3);
+        assertThat(isStateAccepted("INBOX", 140)).isEqualTo(isCopied);
+        assertThat(checkFollowUps("INBOX", 140).isEmpty()).isEqualTo(isCopied);
+    }
+
     @Test
     void removalOfPossiblyOpenedMailMayHold() {
         moveOutOfJunk();
