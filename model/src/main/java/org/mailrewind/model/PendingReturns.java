@@ -77,7 +77,8 @@ public final class PendingReturns {
                     putCopy(position, index, verb, source);
                 }
             } else if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
-                named.getGroupMessagesList().forEach(other -> inheritFolder(new MessageId(other.getMessageId()), getEntry(id)));
+                named.getGroupMessagesList()
+                        .forEach(other -> inheritFolder(new MessageId(other.getMessageId()), getEntry(id)));
             } else if (verb.hasSetFlags() && isOpening(verb.getSetFlags())) {
                 clearFolder(id);
                 named.getGroupMessagesList().forEach(other -> clearFolder(new MessageId(other.getMessageId())));
@@ -192,7 +193,12 @@ public final class PendingReturns {
 
     private void inheritFolder(MessageId id, PendingReturn removed) {
         if (getEntry(id).getFolder().isEmpty() && !removed.getFolder().isEmpty()) {
-            entries.put(id, getEntry(id).toBuilder().setFolder(removed.getFolder()).setUndo(removed.getUndo()).build());
+            entries.put(
+                    id,
+                    getEntry(id).toBuilder()
+                            .setFolder(removed.getFolder())
+                            .setUndo(removed.getUndo())
+                            .build());
         }
     }
 

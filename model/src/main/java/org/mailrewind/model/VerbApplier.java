@@ -357,8 +357,11 @@ public final class VerbApplier {
     /** Applies the effects that an opening has whether or not {@code message} is displaced. The caller stores the result. */
     private Message recordOpening(Message message, NamedMessage named) {
         marks.listCopyGroupIds(message.id()).forEach(marks.returnFolders::remove);
-        Message opened = named.getUnderVersion3() ? InteractionFlags.remove(message, InteractionFlags.GAINED_SEEN) : message;
-        return named.getHasRetiredUid() ? InteractionFlags.add(opened, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID) : opened;
+        Message opened =
+                named.getUnderVersion3() ? InteractionFlags.remove(message, InteractionFlags.GAINED_SEEN) : message;
+        return named.getHasRetiredUid()
+                ? InteractionFlags.add(opened, state.getLastUndo(), InteractionFlags.OPENED_WITH_RETIRED_UID)
+                : opened;
     }
 
     /** @param flags the message's flags after the verb, unless rule 6 skips it */

@@ -161,7 +161,8 @@ record ProtectedDeletion(
     private boolean mayCopyIntoGroup(Write write) {
         Write.Source source = write.source();
         return write.verb() == Write.Verb.COPY
-                && (streamDisplacedWrites().anyMatch(write::equals) || (source != null && mayHaveCutover(source.listing(), write.interval(), _ -> true)));
+                && (streamDisplacedWrites().anyMatch(write::equals)
+                        || (source != null && mayHaveCutover(source.listing(), write.interval(), _ -> true)));
     }
 
     private boolean mayReturn() {

@@ -227,12 +227,14 @@ class CheckerTest {
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
         if (isCopied) {
             addWrite(Write.Verb.COPY, "Drafts", 30, Outcome.ACKNOWLEDGED);
-            writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+            writes.add(writes.removeLast()
+                    .withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
         }
         addUndo(40, new Repair(Repair.Kind.FULL), 3);
         addUndo(60, new Repair(Repair.Kind.FULL), 3);
         addWrite(Write.Verb.MOVE, "Archive", 80, Outcome.ACKNOWLEDGED);
-        writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(75, 77), Write.BodyState.NOT_SHOWN)));
+        writes.add(writes.removeLast()
+                .withSource(new Write.Source("Junk", toInterval(75, 77), Write.BodyState.NOT_SHOWN)));
         addUndo(90, new Repair(Repair.Kind.FULL), 3);
         addDeletion(110);
         addUndo(120, new Repair(Repair.Kind.REVERT), 3);

@@ -72,8 +72,8 @@ final class MessageCommands {
     }
 
     MailboxResponse storeFlags(StoreFlags request) {
-        Page page = Selector.select(
-                log, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
+        Page page =
+                Selector.select(log, request.getSelection(), truncationUid, KeywordLimit.of(log, request.getFlags()));
         boolean guardsDeletion = log.isAtLevel3()
                 && request.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
                 && Flags.hasAny(request.getFlags(), Flags.DELETED);

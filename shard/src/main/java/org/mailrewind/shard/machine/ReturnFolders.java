@@ -57,13 +57,16 @@ final class ReturnFolders {
         Map<MessageId, NamedMessage> groupFieldsById = new HashMap<>();
         Set<MessageId> selectedIds = collectIds(selection);
         for (Candidate candidate : listCandidates(selection)) {
-            List<Message> remaining = streamRemainingMessages(candidate.row(), selectedIds).toList();
+            List<Message> remaining =
+                    streamRemainingMessages(candidate.row(), selectedIds).toList();
             NamedMessage.Builder fields = NamedMessage.newBuilder();
             if (remaining.isEmpty() && candidate.mayReturn()) {
                 returning.put(candidate.id(), candidate.row());
             } else if (remaining.isEmpty()) {
                 fields.setLastInGroup(true).addAllDeletedGroupMessageIds(listDeletedCopyIds(candidate, selectedIds));
-            } else if (remaining.stream().map(Message::folder).noneMatch(List.of(FolderNames.INBOX, candidate.row().getFolder())::contains)) {
+            } else if (remaining.stream()
+                    .map(Message::folder)
+                    .noneMatch(List.of(FolderNames.INBOX, candidate.row().getFolder())::contains)) {
                 fields.addGroupMessages(createGroupMessage(remaining.getLast().id()));
             }
             groupFieldsById.put(candidate.id(), fields.build());
@@ -114,7 +117,10 @@ final class ReturnFolders {
     }
 
     private GroupMessage createGroupMessage(MessageId id) {
-        return GroupMessage.newBuilder().setMessageId(id.value()).setPendingReturn(Objects.requireNonNull(log.findPendingReturn(id))).build();
+        return GroupMessage.newBuilder()
+                .setMessageId(id.value())
+                .setPendingReturn(Objects.requireNonNull(log.findPendingReturn(id)))
+                .build();
     }
 
     private boolean isSourceWithoutCopy(Selected selected, Set<MessageId> selectedIds) {

@@ -117,7 +117,8 @@ public final class Selector {
 
     /** Answers {@code measure_messages}. */
     public static void measurePage(StoredMailbox mailbox, Selection selection, MailboxResponse.Builder response) {
-        Page page = new Selector(mailbox, selection.getFolderId(), new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0)).selectPage(selection, 0);
+        Page page = new Selector(mailbox, selection.getFolderId(), new KeywordLimit(KeywordLimit.MAX_PAGE_BYTES, 0))
+                .selectPage(selection, 0);
         page.checkComplete();
         response.setSizeBytes(page.getSizeBytes()).setResumeUid((int) page.resumeUid());
     }
@@ -291,9 +292,18 @@ public final class Selector {
             }
             mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
                 StoredMessage message = follow(redirect);
-                StoredMessage replacement = replacesRemovedMessage && redirect.state() == UidRedirect.State.REMOVED ? findDeliveredMessage(redirect.messageId().getPosition()) : null;
+                StoredMessage replacement = replacesRemovedMessage && redirect.state() == UidRedirect.State.REMOVED
+                        ? findDeliveredMessage(redirect.messageId().getPosition())
+                        : null;
                 if (replacement != null) {
-                    candidates.put(redirect.uid(), new Selected(replacement, redirect, mailbox.getFolders().get(replacement.folderId()).getName()));
+                    candidates.put(
+                            redirect.uid(),
+                            new Selected(
+                                    replacement,
+                                    redirect,
+                                    mailbox.getFolders()
+                                            .get(replacement.folderId())
+                                            .getName()));
                     return countKeywords(redirect.uid(), replacement) && hasCapacity.getAsBoolean();
                 }
                 if (message == null && mayBeRemovedByCutover(redirect)) {

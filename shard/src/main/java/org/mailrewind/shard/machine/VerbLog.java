@@ -56,7 +56,10 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .build();
             }
             if (verb.getSetFlags().getBodyFetched() && isAtLevel3()) {
-                named = named.toBuilder().setUnderVersion3(true).setHasRetiredUid(selected.message().forwardedSinceUndo() != 0).build();
+                named = named.toBuilder()
+                        .setUnderVersion3(true)
+                        .setHasRetiredUid(selected.message().forwardedSinceUndo() != 0)
+                        .build();
             }
             PendingReturn entry = findPendingReturn(selected.message().id());
             if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {
@@ -70,8 +73,9 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 hasPendingReturns = true;
                 named = named.toBuilder()
                         .setPendingReturn(entry)
-                        .mergeFrom(groupFieldsById.getOrDefault(selected.message().id(), NamedMessage.getDefaultInstance()))
-.addAllGroupMessages(
+                        .mergeFrom(groupFieldsById.getOrDefault(
+                                selected.message().id(), NamedMessage.getDefaultInstance()))
+                        .addAllGroupMessages(
                                 verb.getSetFlags().getBodyFetched()
                                         ? new ReturnFolders(this)
                                                 .listOtherMessages(

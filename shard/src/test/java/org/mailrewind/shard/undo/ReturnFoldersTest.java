@@ -592,7 +592,9 @@ class ReturnFoldersTest extends UndoFixture {
 
         call(Requests.addFlags(selectRetiredUid(), "\\Deleted"));
 
-        assertThat(listFollowUpRecords()).extracting(change -> change.getAfter().getFlags().getSystem()).containsExactly(Flags.SEEN);
+        assertThat(listFollowUpRecords())
+                .extracting(change -> change.getAfter().getFlags().getSystem())
+                .containsExactly(Flags.SEEN);
     }
 
     @Test

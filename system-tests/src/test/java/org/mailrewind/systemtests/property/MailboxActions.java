@@ -408,8 +408,8 @@ final class MailboxActions {
                     statistics.count("forwarded sequence numbers");
                 }
                 if (forward == null && model.getRulesVersion() >= 3) {
- messages.remove(key);
- }
+                    messages.remove(key);
+                }
                 messages.putIfAbsent(
                         key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
             }

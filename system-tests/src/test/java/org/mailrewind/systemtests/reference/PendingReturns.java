@@ -29,7 +29,8 @@ public final class PendingReturns {
     /** Must precede the verb's effect on the messages. */
     void applyVerb(Entry entry) {
         entry.openedGroup().forEach(returns::remove);
-        entry.successors().forEach((removed, successor) -> returns.computeIfAbsent(successor, _ -> returns.get(removed)));
+        entry.successors()
+                .forEach((removed, successor) -> returns.computeIfAbsent(successor, _ -> returns.get(removed)));
         for (Named message : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(message));
@@ -71,9 +72,16 @@ public final class PendingReturns {
     Map<MessageKey, MessageKey> findSuccessors(List<MessageKey> removed) {
         Map<MessageKey, MessageKey> successors = new HashMap<>();
         for (MessageKey key : chooseOnePerGroup(removed)) {
-            List<String> returnFolders = List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
-            List<MessageKey> remaining = listOthersInGroup(key, removed).stream().filter(other -> hasRemainingMessage(List.of(other), key)).sorted().toList();
-            if (!remaining.isEmpty() && remaining.stream().noneMatch(other -> returnFolders.contains(timeline.messages.get(other).folder()))) {
+            List<String> returnFolders =
+                    List.of("INBOX", returns.containsKey(key) ? returns.get(key).folder() : "INBOX");
+            List<MessageKey> remaining = listOthersInGroup(key, removed).stream()
+                    .filter(other -> hasRemainingMessage(List.of(other), key))
+                    .sorted()
+                    .toList();
+            if (!remaining.isEmpty()
+                    && remaining.stream()
+                            .noneMatch(other -> returnFolders.contains(
+                                    timeline.messages.get(other).folder()))) {
                 successors.put(key, remaining.getLast());
             }
         }
