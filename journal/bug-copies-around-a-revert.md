@@ -6,7 +6,7 @@ old UIDs, undos and reverts. After a last repair, and after emptying every other
 | How it showed, after an undo and its revert | Cause | Fix |
 | --- | --- | --- |
 | Loss: copy the old UID to Work, empty Work and Junk, undo | A forwarded verb set no return folder, so the deleted copy did not protect its source again | It sets one if the live message is back in the observed folder. Its own timeline then has none to store |
-| Loss: copy from Work to Trash, move that to Archive, undo, empty Work and Archive | The copy had no pending return, and counted as remaining | Such a copy counts only in INBOX or the return folder |
+| Loss: copy from Work to Trash, move that to Archive, undo, empty Work and Archive | The copy had no pending return, and counted as remaining | It [takes over the pending return](bug-model-1-to-4-groups-and-retired-uids.md). A first fix, which ignored such a copy, missed model-3 |
 | Duplicate: one `EXPUNGE` removes a source and its copy, undo | The removal did not record its own other messages as deleted | It does |
 | Duplicate: the copy that rule 6 keeps is not among the 32 oldest | The removal records only those | Replay also checks the copies that it has kept |
 
@@ -18,7 +18,5 @@ old UIDs, undos and reverts. After a last repair, and after emptying every other
 
 Seven of those eight have a source with `\Deleted` or in Trash at a cutover, which fits [what remains of pending-3](bug-pending-2-3-4-surplus-returns.md).
 The other has a group above 32. None was reduced further. No failure was traced to `RENAME`, which these histories apply to the user's folders and not to a return folder.
-
-**Cost.** If a copy leaves Trash for an ordinary folder and the group's other message is deleted, that one returns beside it.
 
 **Tests.** Each has a case in `ReturnFoldersTest` that failed without its fix. `undo/stale_copy_after_revert_loses_mail` shows the first on real processes.
