@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Placement;
 import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
@@ -106,7 +107,7 @@ record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges
                 .valueStream()
                 .map(JsonNode::asText)
                 .toList();
-        long emailId = Long.parseLong(json.required("email_id").asText().substring(1), 16);
+        long emailId = EmailId.parse(json.required("email_id").asText()).value();
         return new Placement(emailId, folder.asText(), Placement.normalizeFlags(flags));
     }
 
