@@ -166,8 +166,7 @@ final class UndoCommands {
         // A revision replaces the record of the previous author, who may be the sender.
         boolean repairedBySender = !origin.getClientSession().isEmpty()
                 && (origin.getClientSession().equals(earlier.getRepairOrigin().getClientSession())
-                        || (earlier.getRepairRevised()
-                                && !undo.getRepairOrigin().getClientSession().isEmpty()));
+                        || earlier.getRepairRevised());
         return earlier.getId() != undo.getId() && (followsAbort || repairedBySender);
     }
 

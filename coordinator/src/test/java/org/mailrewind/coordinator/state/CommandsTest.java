@@ -698,11 +698,11 @@ class CommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void authorOfACommittedUndoNeedsARevisionForTheRepairOfAnotherSession(boolean revised) {
+    @CsvSource({"false, second", "true, second", "true, ''"})
+    void authorOfACommittedUndoNeedsARevisionForTheRepairOfAnotherSession(boolean revised, String secondSession) {
         bootstrapCluster();
         Origin first = Origin.newBuilder().setClientSession("first").build();
-        Origin second = Origin.newBuilder().setClientSession("second").build();
+        Origin second = Origin.newBuilder().setClientSession(secondSession).build();
         submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setOrigin(first));
         endAllSteps();
         if (revised) {
