@@ -8,7 +8,7 @@
 | Stale sets, written differently over several connections | `StaleMovePropertyTest` sends them over IMAP, without a model: each message moves or is listed, and none is lost. 600 seeds passed, and CI runs 60. The shard's test now sends spanned and copied UIDs. |
 | Repeats with other headers, scripts that read the mailbox, skipped mailboxes, mail during the commit, reverts of reverts | They were generated already, and the test now fails if one never occurs. A count of zero had satisfied that assertion. |
 | Folder hierarchies, `UNCHANGEDSINCE`, time points | Generated. |
-| Expiry | With a negative seed, the horizon advances between the undos and a sweep reclaims history, emails and deleted mailboxes, while the model keeps everything. 5,000 histories passed, with 47,407 expired verbs and 137 expired undos. CI runs 500. |
+| Expiry | With a negative seed, the horizon advances between the undos and a sweep reclaims history, emails and deleted mailboxes, while the model keeps everything. 5,000 histories passed, with 47,407 expired verbs and 137 expired undos. CI runs 500. It failed when the sweep reclaimed emails before the horizon had passed them. |
 | The model copied `mayLackOriginal` | It follows which delivery tracked each id, as the rules state it. |
 | The fault tests' operator never saw a commit refused after an upgrade | It now requires that. |
 
