@@ -324,6 +324,7 @@ public final class Selector {
         return IntStream.range(0, MAX_CHECKED_ORDINAL_COUNT)
                 .mapToObj(ordinal -> mailbox.getMessages().find(MessageId.of(emailId, ordinal)))
                 .filter(message -> message != null && message.emailId().value() == emailId)
+                .filter(message -> !Flags.hasAny(message.flags(), Flags.DELETED))
                 .findFirst()
                 .orElse(null);
     }

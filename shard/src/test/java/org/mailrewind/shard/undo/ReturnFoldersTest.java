@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.util.List;
@@ -547,10 +548,11 @@ class ReturnFoldersTest extends UndoFixture {
             call(Requests.copy(selectAll("Junk"), TRASH));
         }
         call(Requests.copy(selectAll("Junk"), "Archive"));
+        emptyFolder("Junk");
         runUndo(createFilterRepair("keep;"));
         runUndo(Repair.newBuilder().addRevertedUndos(1));
         call(Requests.addFlags(selectAll("Archive"), "\\Deleted"));
-        List.of("Junk", TRASH).forEach(this::emptyFolder);
+        emptyFolder(TRASH);
         call(Requests.expunge(selectAll("Archive")));
 
         runUndo(createFilterRepair("keep;"));
@@ -620,6 +622,11 @@ class ReturnFoldersTest extends UndoFixture {
 
         assertThat(listMessages()).containsExactly("Archive: spam", "Junk: invoice", "Junk: spam");
         assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+
+        call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
+        Selection.Builder selection = Requests.select(getFolderId("INBOX"), UidSet.of(1));
+        assertThatThrownBy(() -> call(Requests.copy(selection.setResumed(true), "Archive")))
+                .hasMessageContaining("no longer exists");
     }
 
     private void purgeFolder(String name) {
