@@ -206,6 +206,16 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return version == 0 ? OptionalLong.of(0) : findFirstPosition(Keys.FILTER, version);
     }
 
+    /** Returns the filter that was activated at {@link #findFilterPosition}. */
+    public Optional<StoredFilter> findFirstFilterFrom(long version) {
+        try (Cursor cursor = rows.scan(META, Keys.of(Keys.FILTER, version), Keys.getEnd(Keys.FILTER))) {
+            return cursor.next()
+                    ? Optional.of(
+                            decodeFilter(new Decoder(cursor.getKey(), 1).readOrdered(), new Decoder(cursor.getValue())))
+                    : Optional.empty();
+        }
+    }
+
     /** Returns the end of the gap after which the activation at {@link #findFilterPosition} was repeated, if it was. */
     public OptionalLong findFilterGapPosition(long version) {
         try (Cursor cursor = rows.scan(META, Keys.of(Keys.FILTER, version), Keys.getEnd(Keys.FILTER))) {

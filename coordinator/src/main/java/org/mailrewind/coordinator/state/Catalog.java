@@ -171,7 +171,12 @@ final class Catalog {
                         States.findLatestUndo(state).map(Undo::getId).orElse(0L))
                 .max()
                 .orElseThrow();
-        state.setNumberFloor(highest + recoveryCount * SKIPPED_NUMBER_COUNT).setRecoveryEpoch(recoveryEpoch);
+        long numberFloor = highest + recoveryCount * SKIPPED_NUMBER_COUNT;
+        if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
+            // Only the time orders this recovery after one that its replica has missed.
+            numberFloor = Math.max(numberFloor, origin.getTimeMs());
+        }
+        state.setNumberFloor(numberFloor).setRecoveryEpoch(recoveryEpoch);
     }
 
     private static void checkPendingCount(String kind, LongStream completionTimes) {

@@ -231,10 +231,10 @@ public final class Commands {
                             filter.getVersion() > States.getActiveFilter(state).getVersion();
                     if (States.findFilter(state, filter.getVersion()).isEmpty()) {
                         catalog.adoptFilter(filter);
+                        undos.applyAdoptedFilter(filter, becomesActive);
                     }
                     if (becomesActive) {
                         id = filter.getVersion();
-                        undos.supersedeRepairFilter(id);
                     }
                 }
                 lostUndos.linkActivatedFilters();

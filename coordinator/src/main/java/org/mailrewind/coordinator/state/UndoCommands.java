@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -202,6 +203,42 @@ final class UndoCommands {
                 });
     }
 
+    /** Ends the range of the open undo's filter at an adopted {@code filter} that follows the repair, or includes an earlier one. */
+    void applyAdoptedFilter(FilterScript filter, boolean becomesActive) {
+        Undo.Builder undo = States.findLatestUndo(state).orElse(Undo.getDefaultInstance()).toBuilder();
+        if (!undo.getRepair().hasFilterSource()) {
+            return;
+        }
+        boolean followsRepair = isSetAfterRepair(filter, undo);
+        if (!UndoTransitions.isRevisable(undo.getState())) {
+            if (followsRepair && becomesActive) {
+                supersedeRepairFilter(filter.getVersion());
+            }
+            return;
+        }
+        long supersedingVersion = undo.getRepair().getSupersedingFilterVersion();
+        boolean endsRange = followsRepair && (supersedingVersion == 0 || filter.getVersion() < supersedingVersion);
+        if (endsRange) {
+            undo.getRepairBuilder().setSupersedingFilterVersion(filter.getVersion());
+        }
+        if (endsRange || (becomesActive && supersedingVersion == 0)) {
+            renewDirective(undo);
+            store(undo);
+        }
+    }
+
+    /**
+     * A repair that has survived a recovery precedes the filters that were lost in it. A repair since the last recovery follows
+     * them, but only the time orders it against the filters of a recovery that this log has missed.
+     */
+    private boolean isSetAfterRepair(FilterScript adopted, UndoOrBuilder undo) {
+        long repairEpoch = undo.getRepairRecoveryEpoch();
+        return adopted.getRecoveryEpoch() >= repairEpoch
+                && (repairEpoch < States.getRecoveryEpoch(state)
+                        || adopted.getAcceptedMs() == 0
+                        || adopted.getAcceptedMs() >= undo.getRepairOrigin().getTimeMs());
+    }
+
     void endStep(StepResult result) {
         Optional<Undo> current =
                 States.findPendingUndo(state).filter(undo -> undo.getSequence() == result.getSequence());
@@ -335,7 +372,10 @@ final class UndoCommands {
     /** Each revision scans anew, because the scanner's configuration may have changed since the last one. */
     private void setRepair(Undo.Builder undo, Repair repair, long previousRevision) {
         long revision = States.getNextNumber(state, previousRevision);
-        undo.setRepair(repair).setRepairRevision(revision).setRepairOrigin(origin);
+        undo.setRepair(repair)
+                .setRepairRevision(revision)
+                .setRepairOrigin(origin)
+                .setRepairRecoveryEpoch(States.getRecoveryEpoch(state));
         if (repair.hasRescan()) {
             undo.getRepairBuilder().getRescanBuilder().setId(revision);
         }

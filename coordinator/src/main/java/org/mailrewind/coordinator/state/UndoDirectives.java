@@ -46,10 +46,10 @@ public final class UndoDirectives {
     public static UndoDirective create(Undo undo, CoordinatorState state) {
         Repair.Builder repair = undo.getRepair().toBuilder();
         if (repair.hasSince()) {
-            repair.setSince(shift(repair.getSince(), -undo.getClockSkewMs()));
+            repair.setSince(shift(addFilterAcceptance(repair.getSince(), state), -undo.getClockSkewMs()));
         }
         if (repair.hasUntil()) {
-            repair.setUntil(shift(repair.getUntil(), undo.getClockSkewMs()));
+            repair.setUntil(shift(addFilterAcceptance(repair.getUntil(), state), undo.getClockSkewMs()));
         }
         UndoDirective.Builder directive = UndoDirective.newBuilder();
         if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && !States.isAtFirstFeatureLevel(state)) {
@@ -74,13 +74,24 @@ public final class UndoDirectives {
                 .setUndo(undo.getId())
                 .setSequence(undo.getSequence())
                 .setStep(getStep(undo))
-                .setRewindPoint(shift(undo.getRewindPoint(), -undo.getClockSkewMs()))
+                .setRewindPoint(shift(addFilterAcceptance(undo.getRewindPoint(), state), -undo.getClockSkewMs()))
                 .setScope(undo.getScope())
                 .setRepair(repair)
+                .setRepairRecoveryEpoch(undo.getRepairRecoveryEpoch())
                 .setPaused(undo.getPaused())
                 .setActiveFilter(States.getActiveFilter(state))
                 .addAllSkippedAddresses(undo.getSkippedAddressesList())
                 .build();
+    }
+
+    /** Both fields are zero for a filter that was set below feature level 3. */
+    private static Point addFilterAcceptance(Point point, CoordinatorState state) {
+        return States.findFilter(state, point.getFilterVersion())
+                .map(filter -> point.toBuilder()
+                        .setFilterAcceptedMs(filter.getScript().getAcceptedMs())
+                        .setFilterRecoveryEpoch(filter.getScript().getRecoveryEpoch())
+                        .build())
+                .orElse(point);
     }
 
     private static Point shift(Point point, long deltaMs) {

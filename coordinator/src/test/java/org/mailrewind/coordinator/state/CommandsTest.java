@@ -912,6 +912,82 @@ class CommandsTest {
         assertThat(recovered.getNumberFloor()).isEqualTo(numberFloor + 10_000);
     }
 
+    @Test
+    void recoveryFromAReplicaThatMissedAnotherRecoveryUsesHigherNumbers() {
+        bootstrapCluster();
+        timeMs = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+        CoordinatorState survivor = state;
+
+        for (Command.Builder command : List.of(
+                Command.newBuilder().setSetFilter("keep;"),
+                Command.newBuilder().setPurge(PurgeRequest.getDefaultInstance()),
+                createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR))) {
+            state = survivor;
+            long lostNumber = submit(command.setRecoveryEpoch(1));
+            state = survivor;
+            assertThat(submit(command)).isGreaterThan(lostNumber);
+        }
+    }
+
+    @Test
+    void directiveCarriesTheAcceptanceOfEachFilterPoint() {
+        bootstrapCluster();
+        adoptFilter(1, 1, 2);
+        Point point = Point.newBuilder().setFilterVersion(1).build();
+        submit(createOpening(
+                UNDO_GOAL_MANUAL,
+                point,
+                FILTER_REPAIR.toBuilder().setSince(point).setUntil(point).build()));
+
+        UndoDirective directive = createDirective();
+
+        assertThat(List.of(
+                        directive.getRewindPoint(),
+                        directive.getRepair().getSince(),
+                        directive.getRepair().getUntil()))
+                .containsOnly(point.toBuilder()
+                        .setFilterAcceptedMs(5_000)
+                        .setFilterRecoveryEpoch(1)
+                        .build());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 1, 0", "1, 0, 2, 0", "1, 1, 1, 0", "0, 0, 1, 1", "1, 1, 2, 1"})
+    void adoptedFilterSupersedesOnlyAnEarlierRepair(
+            long repairEpoch, long filterEpoch, long adoptionEpoch, long expectedVersion) {
+        bootstrapCluster();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR).setRecoveryEpoch(repairEpoch));
+        endAllSteps();
+
+        adoptFilter(1, filterEpoch, adoptionEpoch);
+
+        assertThat(createDirective().getRepair().getSupersedingFilterVersion()).isEqualTo(expectedVersion);
+        assertThat(createDirective().getRepairRecoveryEpoch()).isEqualTo(repairEpoch);
+        assertThat(getUndo().getStepPending()).isTrue();
+    }
+
+    @Test
+    void filterAdoptedBelowTheActiveOneEndsTheRangeOfAnEarlierRepair() {
+        bootstrapCluster();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        submit(Command.newBuilder().setSetFilter("stop;").setRecoveryEpoch(1));
+
+        List.of(2, 1, 3).forEach(version -> adoptFilter(version, 0, 1));
+
+        assertThat(createDirective().getRepair().getSupersedingFilterVersion()).isOne();
+    }
+
+    private void adoptFilter(long version, long filterEpoch, long adoptionEpoch) {
+        submit(Command.newBuilder()
+                .setRecoveryEpoch(adoptionEpoch)
+                .setAdoptFromShard(CatchUpStatus.newBuilder()
+                        .addLaterFilters(FilterScript.newBuilder()
+                                .setVersion(version)
+                                .setAcceptedMs(5_000)
+                                .setRecoveryEpoch(filterEpoch))));
+    }
+
     private static UndoDirective.Builder createLostCommit(long undo) {
         return UndoDirective.newBuilder().setUndo(undo).setStep(UndoStep.UNDO_STEP_COMMIT);
     }

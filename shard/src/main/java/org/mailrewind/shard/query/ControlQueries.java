@@ -157,8 +157,8 @@ public final class ControlQueries {
     private static ControlResponse testFilter(
             ShardReader shard, TestFilter request, ByteString page, SieveScript script) {
         long since = Math.max(
-                request.hasSince() ? Points.resolve(shard, request.getSince()) : shard.getHorizonPosition(),
-                request.hasRewindPoint() ? Points.resolve(shard, request.getRewindPoint()) : 0);
+                request.hasSince() ? Points.resolveStart(shard, request.getSince()) : shard.getHorizonPosition(),
+                request.hasRewindPoint() ? Points.resolveStart(shard, request.getRewindPoint()) : 0);
         long until = request.hasUntil() ? Points.resolve(shard, request.getUntil()) : Long.MAX_VALUE;
         Map<VerdictKey, Long> counts = new LinkedHashMap<>();
         Map<VerdictKey, Long> partlyChangedCounts = new LinkedHashMap<>();

@@ -170,6 +170,46 @@ class ForcedRecoveryTest extends UndoFixture {
         assertThat(listMessages()).containsExactly(expectedFolder + ": invoice");
     }
 
+    @ParameterizedTest
+    @CsvSource({"to, 1", "to, 2", "since, 1", "since, 2", "until, 2"})
+    void adoptedFilterPointResolvesToTheRecovery(String option, long activeVersion) {
+        call(Requests.createFolder("Earlier").setClientAddress(CLIENT));
+        recoverWithCoordinator(1);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        // Version 2 follows the coordinator's recovery, so the shard never activates version 1.
+        call(ControlRequest.newBuilder()
+                .setActivateFilter(directive
+                        .getActiveFilterBuilder()
+                        .setVersion(activeVersion)
+                        .setAcceptedMs(Long.MAX_VALUE)
+                        .setRecoveryEpoch(activeVersion - 1)));
+        Point.Builder point = Point.newBuilder().setFilterVersion(1).setFilterAcceptedMs(Long.MAX_VALUE);
+        Repair.Builder repair = Repair.newBuilder().addCancelledClients(CLIENT);
+        switch (option) {
+            case "to" -> directive.setRewindPoint(point);
+            case "since" -> repair.setSince(point);
+            default -> repair.setUntil(point);
+        }
+
+        runUndo(repair);
+
+        assertThat(hasFolder("Earlier")).isEqualTo(!repair.hasUntil());
+        assertThat(hasFolder("Later")).isEqualTo(repair.hasUntil());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, INBOX", "0, Junk"})
+    void repairReplacesAFilterFromBeforeTheRecoveryThatAwaitsItsAdoption(long repairEpoch, String expectedFolder) {
+        assignFilterVersion("fileinto \"Junk\";");
+        call(ControlRequest.newBuilder().setActivateFilter(directive.getActiveFilter()));
+        deliverEmail("invoice");
+        directive.clearActiveFilter().setRepairRecoveryEpoch(repairEpoch);
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly(expectedFolder + ": invoice");
+    }
+
     @Test
     void unknownFilterBelowTheActiveOneIsReported() {
         for (int version = 1; version <= 3; version++) {

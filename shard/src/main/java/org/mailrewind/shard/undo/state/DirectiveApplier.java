@@ -8,10 +8,9 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
+import java.util.function.LongSupplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoScope;
@@ -21,6 +20,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.Diffs;
+import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.ResolvedRepair;
@@ -257,7 +257,7 @@ public final class DirectiveApplier {
         if (startsNow) {
             resolved.setStartsLate(true).setRewindPosition(reader.getPosition());
         } else if (!isOpen) {
-            resolved.setRewindPosition(transaction.resolvePoint(directive.getRewindPoint()));
+            resolved.setRewindPosition(Points.resolveStart(reader, directive.getRewindPoint()));
         }
         Repair.Builder requested = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
         if (resolved.getStartsLate()) {
@@ -269,8 +269,6 @@ public final class DirectiveApplier {
             checkAdoptedOperations(directive, resolved.getRewindPosition(), reader);
         }
         Repair repair = requested.build();
-        ToLongFunction<Point> resolvePoint =
-                resolved.getStartsLate() ? point -> resolveOrClamp(point, transaction) : transaction::resolvePoint;
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
         if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY || repeatsReplay(directive, current)) {
             resolved.setRulesVersion(
@@ -278,15 +276,24 @@ public final class DirectiveApplier {
         }
         if (isNewRepair) {
             resolved.setRepair(repair)
-                    .setSincePosition(repair.hasSince() ? resolvePoint.applyAsLong(repair.getSince()) : 0)
+                    .setSincePosition(
+                            repair.hasSince()
+                                    ? resolveOrClamp(
+                                            () -> Points.resolveStart(reader, repair.getSince()),
+                                            resolved.getStartsLate(),
+                                            reader)
+                                    : 0)
                     .clearUntilPosition()
                     .clearClientUntilPosition();
             if (repair.hasUntil()) {
-                resolved.setUntilPosition(resolvePoint.applyAsLong(repair.getUntil()));
+                resolved.setUntilPosition(resolveOrClamp(
+                        () -> transaction.resolvePoint(repair.getUntil()), resolved.getStartsLate(), reader));
             }
             if (repair.getCancelledClientsCount() > 0 && repair.getUntil().hasFilterVersion()) {
                 reader.findFilterGapPosition(repair.getUntil().getFilterVersion())
                         .ifPresent(resolved::setClientUntilPosition);
+                // The stored gap can be that of a later version.
+                Points.findLostFilterPosition(reader, repair.getUntil()).ifPresent(resolved::setClientUntilPosition);
             }
             repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
             resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
@@ -294,10 +301,18 @@ public final class DirectiveApplier {
         long supersedingVersion = directive.getRepair().getSupersedingFilterVersion();
         return resolved.setScope(directive.getScope())
                 .setLastFilterVersion(
-                        supersedingVersion != 0
-                                ? supersedingVersion - 1
-                                : directive.getActiveFilter().getVersion())
+                        supersedingVersion != 0 ? supersedingVersion - 1 : findLastReplacedVersion(directive, reader))
                 .build();
+    }
+
+    /** A directive can arrive before a recovered coordinator has adopted this shard's active filter. */
+    private static long findLastReplacedVersion(UndoDirective directive, ShardReader reader) {
+        long knownVersion = directive.getActiveFilter().getVersion();
+        return reader.listFiltersAfter(knownVersion, 1).stream()
+                .filter(filter -> filter.recoveryEpoch() < directive.getRepairRecoveryEpoch())
+                .mapToLong(ShardReader.StoredFilter::version)
+                .findFirst()
+                .orElse(knownVersion);
     }
 
     /** A filter or a snapshot can have reached this shard after an operation that the coordinator accepted later. */
@@ -320,11 +335,14 @@ public final class DirectiveApplier {
                 && (repair.getCancelledOperationsCount() > 0 || repair.getRevertedUndosCount() > 0);
     }
 
-    private static long resolveOrClamp(Point point, ShardTransaction transaction) {
+    private static long resolveOrClamp(LongSupplier resolver, boolean startsLate, ShardReader reader) {
         try {
-            return transaction.resolvePoint(point);
-        } catch (RefusedException _) {
-            return transaction.getReader().getHorizonPosition();
+            return resolver.getAsLong();
+        } catch (RefusedException refusal) {
+            if (!startsLate) {
+                throw refusal;
+            }
+            return reader.getHorizonPosition();
         }
     }
 
