@@ -1,0 +1,16 @@
+# A rewind to a lost filter omitted the writes before its repeat (epoch-3)
+
+**Found by** an independent tester (a model), area recovery epochs.
+
+**How it showed.** `--to filter:1 --cancel-client` did not restore an email that was expunged between a shard's recovery and the filter's adoption.
+
+**Cause.** `--to` and `--since` used the position of the repeated activation. A version that is adopted below the active one is never repeated, so all three options used the next version's.
+
+**Fix.** A directive's filter point carries the version's acceptance time and recovery count. The shard resolves it to the first gap between that acceptance and the activation.
+The stored gap position was rejected for `--to`: a filter that is set during a catch-up has one too, although it was never lost.
+
+**Not covered,** by reading: unless the coordinator was recovered too, only the times order a filter and a gap, so an uncorrected wrong clock can move this start.
+`filter test` has no directive, so for a version that the shard never activated it uses the next one's acceptance.
+
+**Tests.** `ForcedRecoveryTest.adoptedFilterPointResolvesToTheRecovery` (all five cases) and `CommandsTest.directiveCarriesTheAcceptanceOfEachFilterPoint` failed without the fix.
+`rewind_to_adopted_filter_omits_later_writes.py` passes.
