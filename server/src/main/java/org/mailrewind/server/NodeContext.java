@@ -16,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -37,6 +38,9 @@ final class NodeContext implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
     private static final int MAX_ADMIN_CONNECTIONS = 1024;
     private static final int MAX_ADMIN_CONNECTIONS_PER_CLIENT = 256;
+
+    /** Leaves time for the handover of leaderships before {@code cluster down} kills the process, after 30 s. */
+    private static final Duration ADMIN_DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
     final NodeConfiguration configuration;
     final Credentials credentials;
@@ -101,7 +105,8 @@ final class NodeContext implements AutoCloseable {
                 MAX_ADMIN_CONNECTIONS,
                 MAX_ADMIN_CONNECTIONS_PER_CLIENT,
                 configuration.cluster().trustedNetwork());
-        register(Listener.bind(createEventLoops("admin-io", 1), options, protocol, registry));
+        Listener listener = Listener.bind(createEventLoops("admin-io", 1), options, protocol, registry);
+        register(() -> listener.drain(ADMIN_DRAIN_TIMEOUT));
     }
 
     NodeDescription.Builder describeNode() {

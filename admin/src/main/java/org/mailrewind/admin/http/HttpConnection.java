@@ -44,6 +44,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     /** A client that has closed its side may still read, as {@code nc} does, but more often it has left. */
     private static final int HALF_CLOSED_QUERY_TIMEOUT_MS = 1000;
 
+    /** Keeps a long poll from delaying the node's shutdown. A client can repeat a query on any node. */
+    private static final int DRAIN_QUERY_TIMEOUT_MS = 3000;
+
     /** Trusted Types without a policy make the browser refuse to parse any string as markup or script. */
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -58,6 +61,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private Router.Admission admission = createRefusal(ApiException.invalid("the request has no head"));
     private ByteString body = ByteString.EMPTY;
     private boolean refused;
+    /** True from a request's head until its response has been written. */
+    private boolean requestInProgress;
+
     private @Nullable Thread executingThread;
     private boolean closing;
     private boolean inputEnded;
@@ -108,6 +114,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
             handleEndOfInput(context);
+        } else if (event == Protocol.Event.DRAIN && requestInProgress && !refused) {
+            if (admission.isQuery()) {
+                context.executor().schedule(() -> context.close(), DRAIN_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            }
         } else if (executingThread == null && (closing || event instanceof IdleStateEvent)) {
             context.close();
         }
@@ -144,6 +154,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private void receiveHead(HttpRequest head) {
+        requestInProgress = true;
         try {
             admission = router.admit(head, clientAddress);
             refused = false;
@@ -209,6 +220,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         executingThread = null;
         context.writeAndFlush(message).addListener(_ -> {
             memory.close();
+            requestInProgress = false;
             if (closing) {
                 context.close();
             } else {
