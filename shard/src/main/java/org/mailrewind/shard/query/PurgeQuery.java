@@ -2,7 +2,10 @@ package org.mailrewind.shard.query;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlResponse;
@@ -10,10 +13,15 @@ import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.PendingReturns;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 
 /** Finds the messages that an operator's purge removes, off the apply thread. */
@@ -27,6 +35,11 @@ public final class PurgeQuery {
 
     /** Selects the messages of one page of a purge. */
     public static PurgePage selectPage(ShardReader shard, PurgeRequest request, ByteString page) {
+        return selectPage(shard, request, page, false);
+    }
+
+    private static PurgePage selectPage(
+            ShardReader shard, PurgeRequest request, ByteString page, boolean omitsReturning) {
         if (shard.getOperation(request.getOperationId()).finished()) {
             return new PurgePage(List.of(), ByteString.EMPTY);
         }
@@ -42,7 +55,10 @@ public final class PurgeQuery {
             if (mailbox.isDeleted() || folder == null || folder.getMessageCount() == 0) {
                 return PageToken.MAILBOX_END;
             }
-            Predicate<StoredMessage> isPurged = bounds.createPredicate(mailbox, folder, scan);
+            Predicate<StoredMessage> isInBounds = bounds.createPredicate(mailbox, folder, scan);
+            Predicate<StoredMessage> isPurged = omitsReturning && mailbox.getLastUndo() != 0
+                    ? excludeReturning(mailbox, folder, isInBounds, scan)
+                    : isInBounds;
             List<Long> uids = new ArrayList<>();
             long resumeUid = MessageScan.run(mailbox, folder.getId(), UidSet.ALL.startingAt(offset), message -> {
                 scan.charge(1);
@@ -66,9 +82,44 @@ public final class PurgeQuery {
         return new PurgePage(commands, nextPage);
     }
 
-    /** Counts the messages that {@link #selectPage} selects. */
+    /** Restricts {@code isInBounds} to the messages that {@code ReturnFolders.applyRemoval} does not return. */
+    private static Predicate<StoredMessage> excludeReturning(
+            StoredMailbox mailbox, Folder folder, Predicate<StoredMessage> isInBounds, MailboxScan scan) {
+        ReturnFolderTable table = new ReturnFolderTable(mailbox);
+        Map<Long, List<StoredMessage>> messagesByGroup = new HashMap<>();
+        Predicate<StoredMessage> isSelected =
+                message -> message.folderId() == folder.getId() && isInBounds.test(message);
+        Predicate<StoredMessage> mayReturn = isSelected.and(message -> {
+            PendingReturn row = table.findRow(message.id());
+            return row != null && PendingReturns.overridesRemoval(row, folder.getName());
+        });
+        Predicate<StoredMessage> isReturning = mayReturn.and(message -> {
+            PendingReturn row = Objects.requireNonNull(table.findRow(message.id()));
+            List<StoredMessage> group = messagesByGroup.computeIfAbsent(row.getGroupId(), groupId -> {
+                List<MessageId> ids = table.listGroup(groupId);
+                scan.charge(ids.size());
+                return ids.stream()
+                        .map(mailbox.getMessages()::find)
+                        .filter(Objects::nonNull)
+                        .toList();
+            });
+            // A group can span pages and returns one message, so only its first candidate counts.
+            return group.stream()
+                            .filter(mayReturn)
+                            .findFirst()
+                            .orElseThrow()
+                            .id()
+                            .equals(message.id())
+                    && group.stream()
+                            .allMatch(other -> isSelected.test(other)
+                                    || PendingReturns.isBeingDeleted(mailbox.toMessage(other), row.getFolder()));
+        });
+        return isInBounds.and(isReturning.negate());
+    }
+
+    /** Counts the messages that one page of a purge removes, without those that go to their return folders. */
     public static ControlResponse countPage(ShardReader shard, PurgeRequest request, ByteString pageToken) {
-        PurgePage page = selectPage(shard, request, pageToken);
+        PurgePage page = selectPage(shard, request, pageToken, true);
         return ControlResponse.newBuilder()
                 .setCount(page.commands().stream()
                         .mapToLong(

@@ -182,6 +182,35 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).isEmpty();
     }
 
+    /** Ten doublings spread the group over three pages. */
+    @ParameterizedTest
+    @CsvSource({"0, false, 0", "0, true, 1", "1, false, 1", "10, false, 1023"})
+    void purgePreviewOmitsReturningMail(int doublingCount, boolean keepsCopy, long expectedCount) {
+        call(Requests.move(selectAll("Junk"), TRASH));
+        runUndo(createFilterRepair("keep;"));
+        if (keepsCopy) {
+            call(Requests.copy(selectAll(TRASH), "Archive"));
+        }
+        for (int count = 1; count < 1 << doublingCount; count += Math.min(count, 256)) {
+            call(Requests.copy(Requests.select(getFolderId(TRASH), UidSet.ofRange(1, Math.min(count, 256))), TRASH));
+        }
+        int initialCount = listMessages().size();
+
+        ControlRequest.Builder preview = ControlRequest.newBuilder();
+        preview.getPreviewPurgeBuilder().setFolder(TRASH).setReceivedBeforeMs(Long.MAX_VALUE);
+        long previewCount = 0;
+        do {
+            var response = call(preview);
+            previewCount += response.getCount();
+            preview.setPage(response.getNextPage());
+        } while (!preview.getPage().isEmpty());
+        purgeFolder(TRASH);
+
+        assertThat(previewCount)
+                .isEqualTo(expectedCount)
+                .isEqualTo(initialCount - listMessages().size());
+    }
+
     @Test
     void purgeReturnsTheMailAndItsCancellationRestoresThePendingReturn() {
         call(Requests.move(selectAll("Junk"), TRASH));
