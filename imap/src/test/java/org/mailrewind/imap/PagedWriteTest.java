@@ -73,6 +73,29 @@ class PagedWriteTest {
         assertThat(List.of(countMessages("Saved"), countMessages("Target"))).containsExactly(1024, 2);
     }
 
+    @Test
+    void copyLeavesNoMessageIfItsDestinationIsDeleted() throws IOException {
+        client.run("CREATE Target");
+        runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Target", "CREATE Target");
+
+        client.sendLine("t COPY 1:* Target");
+
+        assertThat(client.readLine()).startsWith("* BYE [UNAVAILABLE]");
+        assertThat(List.of(countMessages("INBOX"), countMessages("Target"))).containsExactly(1024, 0);
+    }
+
+    @Test
+    void copyReportsItsCopiesIfItsSourceFolderIsDeleted() throws IOException {
+        client.run("RENAME INBOX Source");
+        client.run("SELECT Source");
+        runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Source");
+
+        List<String> responses = client.run("COPY 1:* Archive");
+
+        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
+        assertThat(responses.getLast()).contains(" 1:500 1:500]");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"COPY 1000", "COPY 999:1001", "COPY 1:*", "MOVE 999:1001", "MOVE 1:*"})
     void transferBySequenceNumberOfAnExpungedMessageAppliesNothing(String command) throws IOException {

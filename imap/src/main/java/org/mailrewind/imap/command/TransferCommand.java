@@ -89,10 +89,17 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                     .readBeforeWrite(() -> prepareLaterPages(transfer, session, uids, selection.getRequireAll()));
         }
         Placed.Builder placed = Placed.newBuilder();
-        session.getMailbox().writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> {
-            placed.mergeFrom(response.getPlaced());
-            transfer.setDestinationId(response.getFolderId());
-        });
+        try {
+            session.getMailbox().writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> {
+                placed.mergeFrom(response.getPlaced());
+                transfer.setDestinationId(response.getFolderId());
+            });
+        } catch (RefusedException e) {
+            // Deleting the source folder between two pages expunges the remaining messages, which a COPY leaves out.
+            if (move || placed.getUidsCount() == 0 || e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
+                throw e;
+            }
+        }
         return placed.build();
     }
 
