@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.mailrewind.client.ControlClient;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
@@ -50,6 +51,7 @@ final class Leadership {
     private final NodeMonitor monitor;
     private final CatchUpScheduler catchUps;
     private final Set<WaitingQuery> waitingQueries = new LinkedHashSet<>();
+    private final long startTimeMs;
     private long encodedEpoch;
     private ByteString encodedTopology = ByteString.EMPTY;
     private boolean stopped;
@@ -59,6 +61,7 @@ final class Leadership {
             Supplier<CoordinatorState> state,
             Coordinator.Options options) {
         this.group = group;
+        this.startTimeMs = options.scheduler().getTimeMs();
         this.storedTopology = options.storedTopology();
         // The nodes learn of a rise of the level by heartbeat, which can be later than the next request to a shard.
         ControlClient shards = (request, timeout) -> options.shards()
@@ -223,7 +226,12 @@ final class Leadership {
         Topology stored = storedTopology.get();
         Topology logged = environment.state().get().getTopology();
         Topology newest = stored.getEpoch() > logged.getEpoch() ? stored : logged;
-        if (newest.getInstallationId().isEmpty()
+        long recoveryCount = RaftGroup.getRecoveryEpoch(group.getTerm());
+        if (Topologies.getFeatureLevel(newest).isAtLeast(FeatureLevel.RELEASE_0_3)
+                && LostPlacements.precedesRecovery(logged, recoveryCount)) {
+            logCommand(
+                    Command.newBuilder().setBootstrap(LostPlacements.raiseEpoch(newest, recoveryCount, startTimeMs)));
+        } else if (newest.getInstallationId().isEmpty()
                 && Topologies.getFeatureLevel(newest).compareTo(FeatureLevel.RELEASE_0_3) >= 0
                 && (newest.getEpoch() == Topologies.INITIAL_EPOCH || monitor.haveAllStorageNodesReported(newest))) {
             logCommand(Command.newBuilder()

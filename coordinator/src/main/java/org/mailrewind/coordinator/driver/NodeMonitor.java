@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.FoundedGroups;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.PlacementPlanner;
 import org.mailrewind.coordinator.placement.PlacementPlanner.GroupCondition;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -43,6 +44,7 @@ final class NodeMonitor {
     private final SlowNodeDetector frontendDetector = new SlowNodeDetector();
     private Topology indexedTopology = Topology.getDefaultInstance();
     private Map<String, Node> nodesByKey = Map.of();
+    private Topology lostTopology = Topology.getDefaultInstance();
     private boolean updateInFlight;
 
     NodeMonitor(Environment environment, Duration rebuildDelay) {
@@ -52,6 +54,10 @@ final class NodeMonitor {
     }
 
     void onHeartbeat(NodeReport report) {
+        if (report.hasLostTopology()) {
+            lostTopology = report.getLostTopology();
+            return;
+        }
         NodeDescription.Builder description =
                 report.getDescription().toBuilder().clearPid();
         Node node = indexNodes().get(getKey(report.getDescription()));
@@ -124,7 +130,8 @@ final class NodeMonitor {
         }
         storageDetector.releaseNodes(nowMs);
         frontendDetector.releaseNodes(nowMs);
-        planPlacement(topology, nowMs)
+        planRecovery(topology)
+                .or(() -> planPlacement(topology, nowMs))
                 .or(() -> planUpgrade(nowMs))
                 .or(() -> planFounding(topology, nowMs))
                 .ifPresent(command -> {
@@ -134,6 +141,23 @@ final class NodeMonitor {
                             .apply(command)
                             .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
                 });
+    }
+
+    /** The shards that serve keep their placement before any other takes that of a lost topology. */
+    private Optional<Command.Builder> planRecovery(Topology topology) {
+        long generation = LostPlacements.getGeneration(topology.getEpoch());
+        if (generation == 0) {
+            return Optional.empty();
+        }
+        Map<Integer, LeaderReport> leaders = new HashMap<>();
+        heartbeats.values().stream()
+                .map(Heartbeat::report)
+                .filter(report -> LostPlacements.getGeneration(report.getEpoch()) == generation)
+                .forEach(report -> collectLeaders(report, leaders));
+        return LostPlacements.planConfirmation(topology, leaders::containsKey)
+                .map(Command.newBuilder()::setUpdatePlacement)
+                .or(() ->
+                        LostPlacements.mergePlacements(topology, lostTopology).map(Command.newBuilder()::setBootstrap));
     }
 
     private Optional<Command.Builder> planPlacement(Topology topology, long nowMs) {

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Node;
@@ -78,7 +79,9 @@ final class CoordinatorMetrics {
         Gauge.builder("mailrewind.supported.feature.level", FeatureLevel.LATEST::getNumber)
                 .description("The highest feature level of this node's release")
                 .register(registry);
-        Gauge.builder("mailrewind.topology.epoch", () -> topology.get().getEpoch())
+        Gauge.builder(
+                        "mailrewind.topology.epoch",
+                        () -> LostPlacements.getCounter(topology.get().getEpoch()))
                 .register(registry);
         Gauge.builder("mailrewind.clock.offset", () -> clockOffsetMs.get().doubleValue() / 1_000)
                 .baseUnit("seconds")

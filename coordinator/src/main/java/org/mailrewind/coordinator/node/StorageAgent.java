@@ -351,7 +351,20 @@ public final class StorageAgent implements AutoCloseable {
         }
     }
 
+    /** The leader's answer has its latest topology. */
+    private void reportLostTopology(Topology recovered) {
+        NodeReport report =
+                NodeReport.newBuilder().setLostTopology(getTopology()).build();
+        for (NodeAddress host : Topologies.listAddresses(recovered, Topologies.listHosts(recovered.getCoordinator()))) {
+            rpc.call(host, NodeMethods.HEARTBEAT, report, NodeMethods.PROBE_TIMEOUT)
+                    .thenAcceptAsync(
+                            response -> topologyStore.adopt(Topologies.decode(response.getTopology())),
+                            heartbeatThread);
+        }
+    }
+
     private void sendHeartbeat() {
+        topologyStore.findDeferred().ifPresent(this::reportLostTopology);
         NodeReport.Builder report = createReport();
         listLiveFrontends()
                 .forEach(frontend ->
@@ -436,6 +449,7 @@ public final class StorageAgent implements AutoCloseable {
 
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {
         discovery.recordOffer(request);
+        discovery.fetchIfRecovered(request, topologyStore);
         TopologyResponse.Builder response = discovery.describeConfiguration();
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {

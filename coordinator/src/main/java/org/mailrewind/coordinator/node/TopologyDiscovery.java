@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Topology;
@@ -148,9 +149,21 @@ final class TopologyDiscovery {
         TopologyRequest offer = TopologyRequest.newBuilder()
                 .setKnownEpoch(Long.MAX_VALUE)
                 .setOfferingNode(self.toString())
+                .setOfferedEpoch(topology.getEpoch())
                 .build();
         for (NodeAddress receiver : receivers) {
             var _ = rpc.call(receiver, NodeMethods.GET_TOPOLOGY, offer, NodeMethods.PROBE_TIMEOUT);
+        }
+    }
+
+    /** Fetches an offered topology of a later recovery, which a coordinator of the lost history never sends. Does not block. */
+    void fetchIfRecovered(TopologyRequest offer, TopologyStore store) {
+        long epoch = store.get().getEpoch();
+        if (epoch != 0 && LostPlacements.getGeneration(offer.getOfferedEpoch()) > LostPlacements.getGeneration(epoch)) {
+            request(rpc, NodeAddress.parse(offer.getOfferingNode()), epoch)
+                    .thenAcceptAsync(
+                            response -> response.ifPresent(answer -> store.adopt(answer.getTopology())),
+                            Thread::startVirtualThread);
         }
     }
 

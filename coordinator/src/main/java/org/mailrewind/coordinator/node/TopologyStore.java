@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
@@ -34,6 +35,7 @@ final class TopologyStore {
     private final NodeAddress self;
     private final Consumer<Topology> listener;
     private volatile Topology topology = Topology.getDefaultInstance();
+    private volatile Topology deferred = Topology.getDefaultInstance();
 
     /** {@code listener} receives every newer topology, starting with the stored one. */
     TopologyStore(Path directory, NodeAddress self, Consumer<Topology> listener) throws IOException {
@@ -47,6 +49,11 @@ final class TopologyStore {
     /** Returns the topology, whose epoch is zero if there is none yet. */
     Topology get() {
         return topology;
+    }
+
+    /** Returns a recovered coordinator's topology that this node cannot take until it includes the moves of the present one. */
+    Optional<Topology> findDeferred() {
+        return Optional.of(deferred).filter(candidate -> candidate.getEpoch() > topology.getEpoch());
     }
 
     /** Reads the file. A damaged one counts as missing, because every other node has a copy. */
@@ -84,6 +91,10 @@ final class TopologyStore {
         }
         if (!InstallationCheck.fitsTopology(InstallationCheck.getEffectiveId(topology, self), candidate)) {
             LOG.debug("Ignoring the topology of installation '{}'", candidate.getInstallationId());
+            return;
+        }
+        if (!LostPlacements.listShards(candidate, topology).isEmpty()) {
+            deferred = candidate;
             return;
         }
         try {

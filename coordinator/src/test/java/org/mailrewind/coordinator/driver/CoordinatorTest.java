@@ -27,6 +27,7 @@ import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LocalRaftGroup;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 
 class CoordinatorTest {
@@ -127,6 +128,30 @@ class CoordinatorTest {
         }
     }
 
+    @Test
+    @Timeout(20)
+    void recoveredCoordinatorOutranksALostTopologyAndKeepsItsMoves() throws InterruptedException {
+        Topology stored = InitialTopology.create(NODES, 1);
+        Topology.Builder lost = stored.toBuilder().setEpoch(1_000);
+        lost.getShardsBuilder(0).setChangedEpoch(1_000).clearReplicas().addReplicas(2);
+        Coordinator coordinator = startLeader(() -> stored, Epochs.createFirstTerm(1));
+
+        coordinator
+                .handleHeartbeat(NodeReport.newBuilder().setLostTopology(lost).build())
+                .join();
+        while (!coordinator
+                .getStateMachine()
+                .getState()
+                .getTopology()
+                .getShards(0)
+                .equals(lost.getShards(0))) {
+            Thread.sleep(50);
+        }
+
+        assertThat(coordinator.getStateMachine().getState().getTopology().getEpoch())
+                .isGreaterThan(lost.getEpoch());
+    }
+
     private static void sendHeartbeats(Coordinator coordinator) {
         List<Long> offsetsMs = List.of(0L, -700L, 300L);
         for (int index = 0; index < NODES.size(); index++) {
@@ -151,6 +176,10 @@ class CoordinatorTest {
     }
 
     private Coordinator startLeader(Supplier<Topology> storedTopology) {
+        return startLeader(storedTopology, 1);
+    }
+
+    private Coordinator startLeader(Supplier<Topology> storedTopology, long term) {
         Coordinator coordinator = new Coordinator(new Coordinator.Options(
                 clock,
                 (request, _) -> {
@@ -162,7 +191,7 @@ class CoordinatorTest {
         LocalRaftGroup<Command, CoordinatorResponse> group = new LocalRaftGroup<>(
                 "coordinator", NodeAddress.parse("host:1"), coordinator.getStateMachine(), scheduler);
         coordinator.attach(group);
-        group.startLeadership().join();
+        group.startLeadership(term).join();
         Command bootstrap =
                 Command.newBuilder().setBootstrap(storedTopology.get()).build();
         group.propose(bootstrap.toByteString(), bootstrap).join();
