@@ -22,7 +22,7 @@
 - **Symptom:** a hash that was stored below level 3 stayed until its first login (`weak_hash_of_earlier_release_stays.py`).
 - **Fix:** `PasswordHashWrapper` reads a shard's accounts once in each term of its leader, and logs the wrapped hash with the login epoch that it read. A password change
   in between wins. Deleted mailboxes count, because an undo can restore them. A session without an epoch verifies its password against the wrapped hash, and stays open.
-- **Cost:** one scan of the accounts per leader change, and one Argon2id hash and one write per weak hash, on one thread per node. The old value stays in the
+- **Cost:** one scan of the accounts per leader change and every 10 minutes, because a node that learns of the rise late can store a weak hash after the first, and one Argon2id hash and one write per weak hash, on one thread per node. The old value stays in the
   node's files until they are compacted.
 - **Tests:** `PasswordHashWrapperTest`, which failed when the command ignored the epoch and skipped deleted mailboxes, and `LoginTest.wrappedHashKeepsTheSession`, which
   failed without the fix. The script passes.

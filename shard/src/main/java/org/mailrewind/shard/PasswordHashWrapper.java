@@ -17,9 +17,10 @@ import org.mailrewind.store.StoredMailbox;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Wraps the weak password hashes that were stored below feature level 3, once in each term that this node leads a shard. */
+/** Wraps the weak password hashes that were stored below feature level 3, in each shard that this node leads. */
 final class PasswordHashWrapper {
     static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+    static final Duration REPEAT_INTERVAL = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(PasswordHashWrapper.class);
     private static final int PAGE_ACCOUNT_COUNT = 500;
@@ -33,6 +34,11 @@ final class PasswordHashWrapper {
     PasswordHashWrapper(Collection<ShardReplica> replicas, UnaryOperator<String> wrapIfWeak) {
         this.replicas = replicas;
         this.wrapIfWeak = wrapIfWeak;
+    }
+
+    /** Makes every shard due again, because a node that has yet to learn of feature level 3 can store further weak hashes. */
+    void resetCompletedShards() {
+        completedTermsByShard.clear();
     }
 
     /** Blocks for one Argon2id hash and one write per weak hash. The next call repeats a shard that has failed. */

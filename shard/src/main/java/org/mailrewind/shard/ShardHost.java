@@ -136,9 +136,11 @@ public final class ShardHost implements AutoCloseable {
 
     /** Starts applying {@code wrapIfWeak} to the stored password hashes of the led shards, on one background thread. */
     public void startHashWrapping(UnaryOperator<String> wrapIfWeak) {
+        PasswordHashWrapper wrapper = createHashWrapper(wrapIfWeak);
+        long repeatMs = PasswordHashWrapper.REPEAT_INTERVAL.toMillis();
+        hashingTimer.scheduleWithFixedDelay(wrapper::resetCompletedShards, repeatMs, repeatMs, TimeUnit.MILLISECONDS);
         long intervalMs = PasswordHashWrapper.CHECK_INTERVAL.toMillis();
-        hashingTimer.scheduleWithFixedDelay(
-                createHashWrapper(wrapIfWeak)::wrapDueShards, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        hashingTimer.scheduleWithFixedDelay(wrapper::wrapDueShards, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
     }
 
     PasswordHashWrapper createHashWrapper(UnaryOperator<String> wrapIfWeak) {

@@ -69,6 +69,21 @@ class PasswordHashWrapperTest {
         assertThat(listHashes()).containsExactly("new");
     }
 
+    @Test
+    void hashThatIsStoredAfterTheFirstPassIsWrappedByTheNext() {
+        level = FeatureLevel.RELEASE_0_3;
+        PasswordHashWrapper wrapper = shard.createHashWrapper(hash -> hash.replace("weak", "wrapped"));
+        wrapper.wrapDueShards();
+        shard.createMailbox("bob@example.com", "weak2", 0);
+        wrapper.wrapDueShards();
+        assertThat(listHashes()).contains("weak2");
+
+        wrapper.resetCompletedShards();
+        wrapper.wrapDueShards();
+
+        assertThat(listHashes()).containsExactlyInAnyOrder("wrapped1", "wrapped2");
+    }
+
     /** Raises the feature level to 3, which a wrapper needs to read the hashes. */
     private List<String> listHashes() {
         level = FeatureLevel.RELEASE_0_3;
