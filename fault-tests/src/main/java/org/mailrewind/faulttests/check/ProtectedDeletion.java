@@ -157,12 +157,17 @@ record ProtectedDeletion(
                 || (mayHavePendingReturn() && mayHaveCutover(removal, Repair.NEVER, this::mayRepair));
     }
 
-    /** A copy of a displaced or forwarded source joins its group, and then lets the live removal take effect. */
+    /**
+     * A copy of a source in Junk, or of one that has left Junk, joins its group, and then lets the live removal take effect. A copy in
+     * Drafts remains, because the workload writes to no message there.
+     */
     private boolean mayCopyIntoGroup(Write write) {
         Write.Source source = write.source();
         return write.verb() == Write.Verb.COPY
+                && write.argument().equals("Drafts")
                 && (streamDisplacedWrites().anyMatch(write::equals)
-                        || (source != null && mayHaveCutover(source.listing(), write.interval(), _ -> true)));
+                        || (source != null
+                                && mayHaveCutover(source.listing(), write.interval(), undo -> !mustRepair(undo))));
     }
 
     private boolean mayReturn() {

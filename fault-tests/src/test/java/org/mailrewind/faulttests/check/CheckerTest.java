@@ -220,13 +220,13 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void revertMustKeepAnEarlierReturnOrRemoval(boolean isCopied) {
+    @CsvSource({"'', false", "Trash, false", "Drafts, true"})
+    void revertMustKeepAnEarlierReturnOrRemoval(String copyDestination, boolean hasRemainingCopy) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addUndo(10, new Repair(Repair.Kind.FULL), 3);
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
-        if (isCopied) {
-            addWrite(Write.Verb.COPY, "Drafts", 30, Outcome.ACKNOWLEDGED);
+        if (!copyDestination.isEmpty()) {
+            addWrite(Write.Verb.COPY, copyDestination, 30, Outcome.ACKNOWLEDGED);
             writes.add(writes.removeLast()
                     .withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
         }
@@ -238,8 +238,8 @@ class CheckerTest {
         addUndo(90, new Repair(Repair.Kind.FULL), 3);
         addDeletion(110);
         addUndo(120, new Repair(Repair.Kind.REVERT), 3);
-        assertThat(isStateAccepted("INBOX", 140)).isEqualTo(isCopied);
-        assertThat(checkFollowUps("INBOX", 140).isEmpty()).isEqualTo(isCopied);
+        assertThat(isStateAccepted("INBOX", 140)).isEqualTo(hasRemainingCopy);
+        assertThat(checkFollowUps("INBOX", 140).isEmpty()).isEqualTo(hasRemainingCopy);
     }
 
     @Test
