@@ -16,3 +16,7 @@ If a wrong clock reverses the order of the two recoveries, the earlier one's fil
 
 **Equal recovery counts,** by reading. The pause check compares counts of one log, in which they rise, so it is not affected.
 `isCaughtUpAfter` cannot order two histories with equal counts. Its callers then compare times, which is right unless a clock was wrong as well.
+
+**A lower recovery count.** A replica that had missed two recoveries gave its new commits a lower count than a shard's old gap, so their ranges ended at that gap.
+A catch-up now lowers the gaps' counts to the coordinator's. `ForcedRecoveryTest.commitOfACoordinatorThatMissedTwoRecoveriesKeepsItsRange` failed without that; no script covers it.
+A commit that reaches the shard before that catch-up still ends at the gap.

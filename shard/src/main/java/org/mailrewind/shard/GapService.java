@@ -207,8 +207,11 @@ final class GapService {
         if (isGapDue()) {
             throw new OverloadedException("shard " + replica.getShard() + " has yet to log its recovery");
         }
-        boolean hasEffect =
-                stage == CatchUpStage.AWAITS_FILTER || (stage == CatchUpStage.AWAITS_UNDOS && request.getIsComplete());
+        boolean hasEffect = switch (stage) {
+            case AWAITS_FILTER -> true;
+            case AWAITS_UNDOS -> request.getIsComplete();
+            case COMPLETE -> gaps.stream().anyMatch(gap -> gap.isCaughtUpAfter(request.getRecoveryEpoch()));
+        };
         CompletableFuture<?> applied = hasEffect
                 ? replica.getProposer()
                         .submit(Command.newBuilder()

@@ -76,8 +76,9 @@ public record HistoryGap(
         return copyWith(Math.min(timeMs, maxTimeMs), catchUpEpoch);
     }
 
+    /** A coordinator whose replica has missed recoveries has a lower count, although its new commands follow this gap. */
     HistoryGap completeCatchUp(long recoveryEpoch) {
-        return awaitsCatchUp() ? copyWith(timeMs, recoveryEpoch) : this;
+        return copyWith(timeMs, Math.min(catchUpEpoch, recoveryEpoch));
     }
 
     public boolean awaitsCatchUp() {

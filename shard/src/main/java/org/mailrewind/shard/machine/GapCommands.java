@@ -50,7 +50,7 @@ record GapCommands(ShardWriter shard) {
             });
             new ShardTransaction(shard).activateFilter(request.getActiveFilter());
             shard.setCatchUpStage(CatchUpStage.AWAITS_UNDOS);
-        } else if (request.getIsComplete()) {
+        } else if (request.getIsComplete() || shard.getCatchUpStage() == CatchUpStage.COMPLETE) {
             shard.completeCatchUp(request.getRecoveryEpoch());
         }
     }

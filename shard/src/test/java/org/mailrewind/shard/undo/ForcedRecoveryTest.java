@@ -211,6 +211,18 @@ class ForcedRecoveryTest extends UndoFixture {
     }
 
     @Test
+    void commitOfACoordinatorThatMissedTwoRecoveriesKeepsItsRange() {
+        recoverWithCoordinator(2);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        call(ControlRequest.newBuilder().setCatchUp(CatchUp.newBuilder().setRecoveryEpoch(1)));
+        directive.setCommitStartedMs(Long.MAX_VALUE).setCommitRecoveryEpoch(1);
+
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        assertThat(hasFolder("Later")).isFalse();
+    }
+
+    @Test
     void unknownFilterBelowTheActiveOneIsReported() {
         for (int version = 1; version <= 3; version++) {
             assignFilterVersion("keep;");
