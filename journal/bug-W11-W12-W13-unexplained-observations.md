@@ -29,6 +29,8 @@ overlap of 7 s. The verifier was right about its record, and the product was not
 
 Eight QRESYNC sessions appended, stored flags (also silently, and on UIDs not yet announced), fetched bodies and expunged in one folder for a minute, on a
 loaded machine. After every 200 actions, each session's cached MODSEQs were compared with a full `FETCH`. There was no difference in 126 checkpoints on 0.2.0, or in
-116 on this release. An independent tester (a model) had found none in 191. `imaptest` itself was not run again.
+116 on this release. An independent tester (a model) had found none in 191. On e4f329e9, another ran `imaptest` with `qresync` and the one-line patch: no error in 156,750 commands.
+Other stress runs aborted on `imaptest`'s own assertions: without that patch, at a shutdown during a checkpoint, and at start-up. Only the last also occurred against Dovecot;
+the tester traced the first two in `imaptest`'s source.
 
 imap-3 and imap-4 could each leave a stale MODSEQ, and both are fixed. Whether one of them was the cause is unknown. There is no script, because nothing fails.
