@@ -41,6 +41,13 @@ final class CrashPlan {
         });
     }
 
+    /** Returns a plan without crashes from step {@code endStep} on. */
+    CrashPlan limitSteps(int endStep) {
+        return new CrashPlan(
+                description + " before step " + endStep,
+                step -> step < endStep ? fateOfStep.apply(step) : Fate.SURVIVES);
+    }
+
     Fate decideNextStep() {
         Fate fate = fateOfStep.apply(stepCount++);
         crashCount += fate == Fate.SURVIVES ? 0 : 1;

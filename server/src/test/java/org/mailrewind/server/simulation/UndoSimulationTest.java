@@ -71,6 +71,7 @@ class UndoSimulationTest {
     void keepsEveryPromiseWithStagedCutovers() throws IOException {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(RUN_COUNT, 3); seed++) {
             simulate(seed, CrashPlan.createNone(), 0);
+            simulate(seed, CrashPlan.createRandom(seed).limitSteps(150), 0);
         }
     }
 
