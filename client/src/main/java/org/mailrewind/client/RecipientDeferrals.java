@@ -20,7 +20,7 @@ public final class RecipientDeferrals {
     private static final int MAX_ENTRY_COUNT = 4096;
 
     /** Exceeds the interval between an MTA's early retries. */
-    public static final Duration TIMEOUT = Duration.ofHours(2);
+    private static final Duration TIMEOUT = Duration.ofHours(2);
 
     private record Deferral(ByteString fingerprint, FailureCode code, long startNanos) {}
 

@@ -5,6 +5,7 @@ import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
@@ -14,7 +15,8 @@ import org.mailrewind.store.StoredMailbox;
  * mailbox has. Only the email's bytes identify a repeat, so the delivery checks the quota of a false match.
  */
 final class RecentDeliveries {
-    private static final int MAX_RECORD_COUNT = 1000;
+    /** Bounds the cost of an RCPT. With more records, the delivery decides. */
+    private static final int MAX_RECORD_COUNT = 10_000;
 
     /** The stored size includes the trace fields, and an MTA's declared size is an estimate. */
     private static final int SIZE_TOLERANCE_BYTES = 4096;
@@ -28,7 +30,7 @@ final class RecentDeliveries {
             return false;
         }
         ShardReader shard = mailbox.getShard();
-        long minPosition = shard.getPositionBefore(shard.getTimeMs() - RecipientDeferrals.TIMEOUT.toMillis());
+        long minPosition = shard.getPositionBefore(shard.getTimeMs() - DuplicateRecord.WINDOW_MS);
         int recordCount = 0;
         // A cursor only moves forward, so growing ranges of positions put the latest records first.
         for (long endPosition = mailbox.getVersion(), span = 1; endPosition > minPosition; span *= 4) {
@@ -44,7 +46,7 @@ final class RecentDeliveries {
                         return true;
                     }
                     if (++recordCount == MAX_RECORD_COUNT) {
-                        return false;
+                        return true;
                     }
                 }
             }

@@ -31,6 +31,7 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.query.MailboxQueries;
+import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.StoredMailbox;
 
 class DeliveryTest extends ShardFixture {
@@ -157,10 +158,29 @@ class DeliveryTest extends ShardFixture {
         shard.control(update);
         assertRecipientRefused("bob@example.net", sizeBytes);
 
-        shard.timeMs += RecipientDeferrals.TIMEOUT.toMillis() + 1;
+        shard.timeMs += DuplicateRecord.WINDOW_MS - 3_600_000;
         update.getUpdateAccountBuilder().setQuotaBytes(sizeBytes);
         shard.control(update);
+        checkRecipient("bob@example.net", sizeBytes);
+
+        shard.timeMs += 3_600_001;
+        shard.control(update);
         assertRecipientRefused("bob@example.net", sizeBytes);
+    }
+
+    @Test
+    void fullMailboxAcceptsTheRecipientOfARepeatAfterManyVerbs() {
+        int sizeBytes = createEmail("a").getData().size();
+        ControlRequest.Builder update = ControlRequest.newBuilder();
+        update.getUpdateAccountBuilder().setAddress(Requests.ADDRESS).setQuotaBytes(sizeBytes);
+        shard.control(update);
+        shard.write(deliver("a"), "INBOX");
+        for (int index = 0; index < 5001; index++) {
+            shard.write(createFolder("later"));
+            shard.write(Requests.deleteFolder("later"));
+        }
+
+        checkRecipient("bob@example.net", sizeBytes);
     }
 
     private void assertRecipientRefused(String sender, long declaredSizeBytes) {
