@@ -134,6 +134,14 @@ public interface RaftGroup<A, R> {
      */
     default void discardConflictingHistory(long leaderTerm) {}
 
+    /**
+     * Like {@link #discardConflictingHistory}, but the replica only leaves service until {@code leader} has read its whole
+     * copy. If that copy is damaged, or no longer has the history of {@code leaderTerm}, the call fails and discards nothing.
+     */
+    default CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */
     CompletableFuture<Void> writeCheckpoint();
 

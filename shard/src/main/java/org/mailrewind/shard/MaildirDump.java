@@ -32,6 +32,7 @@ final class MaildirDump {
     private static final Logger LOG = LoggerFactory.getLogger(MaildirDump.class);
     private static final int ACCOUNT_PAGE_SIZE = 1024;
     private static final String DISCARDED_SUFFIX = ".discarded";
+    private static final String REMOVED_SUFFIX = ".removed";
 
     /** Tells an import that the Maildir is complete without the control files of an export. */
     private static final String KEPT_MARKER_FILE = "mailrewind-kept";
@@ -90,20 +91,24 @@ final class MaildirDump {
                 return true;
             });
         }
-        writeDiscardedEmails(mailbox, position, maildir.resolveSibling(maildir.getFileName() + DISCARDED_SUFFIX));
+        writeDiscardedEmails(mailbox, position, maildir);
     }
 
-    /** No undo can restore these any more, and the filter may have been wrong. */
+    /** No undo can restore these any more, and the filter, the purge or the client may have been wrong. */
     private void writeDiscardedEmails(StoredMailbox mailbox, long position, Path maildir) {
         try (HistoryCursor history = mailbox.getHistory().open(position)) {
             history.forEachRemaining(record -> {
                 EmailId id = new EmailId(record.getPosition());
                 StoredEmail email =
-                        record.getVerb().hasDeliver() ? mailbox.getEmails().find(id) : null;
-                if (email != null && email.usage().discarded()) {
+                        record.getVerb().hasDeliver() || record.getVerb().hasAppend()
+                                ? mailbox.getEmails().find(id)
+                                : null;
+                if (email != null && (email.usage().discarded() || email.usage().messageCount() == 0)) {
+                    Path target = maildir.resolveSibling(
+                            maildir.getFileName() + (email.usage().discarded() ? DISCARDED_SUFFIX : REMOVED_SUFFIX));
                     skipIfDamaged(
                             "email " + id,
-                            () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), maildir, "INBOX"));
+                            () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), target, "INBOX"));
                 }
             });
         }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -60,6 +61,9 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
     private volatile KeptData.LeaderHistory leaderHistory = KeptData.LeaderHistory.UNKNOWN;
     private volatile boolean leading;
+
+    /** Set for a replica that has moved. Its log can hold a gap that its flushed state lacks. */
+    private volatile Predicate<ShardReader> hasLeaderHistory = _ -> false;
 
     /** Set from a replacement of the rows until the next leadership; meanwhile they may lack acknowledged writes. */
     private volatile boolean rebuilding;
@@ -296,7 +300,9 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     void keepUnsharedMail(List<Gap> leaderGaps) throws IOException {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica has moved"));
         long term = raftNode.getLastLogTerm(getGroupId(shard));
-        if (!read(view -> GapService.describeGaps(view.listGaps(), term).equals(leaderGaps))) {
+        hasLeaderHistory =
+                state -> GapService.describeGaps(state.listGaps(), term).equals(leaderGaps);
+        if (!read(hasLeaderHistory::test)) {
             leaderHistory = new KeptData.LeaderHistory(false, leaderGaps);
             raftNode.keepDiscardedState(getGroupId(shard), stateMachine);
         }
@@ -429,7 +435,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         @Override
         public void onHistoryDiscard(ShardReader state) throws IOException {
             KeptData.LeaderHistory leader = leaderHistory;
-            if (!leader.isComplete()) {
+            if (!leader.isComplete() && !hasLeaderHistory.test(state)) {
                 new KeptData(resources.options.dataDirectory())
                         .keepMail(shard, state, leader, 2 * raftNode.getMinFreeBytes());
             }

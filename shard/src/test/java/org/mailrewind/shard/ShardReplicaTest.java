@@ -185,6 +185,44 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
         });
     }
 
+    @Test
+    void keptMailIncludesRemovedEmails() throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.createFolder("Project")).join();
+            sendRequest(replica, Requests.append("Project", "removed")).join();
+            sendRequest(replica, Requests.deleteFolder("Project")).join();
+
+            stateMachine.keepDiscardedState();
+
+            assertThat(directory).isDirectoryRecursivelyContaining("glob:**/" + ADDRESS + ".removed/cur/*");
+        });
+    }
+
+    @Test
+    void movedReplicaKeepsNothingIfItsLogHasTheLeadersGap() throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.deliver("shared")).join();
+            LocalRaftGroup<?, ?> group = (LocalRaftGroup<?, ?>) replica.getGroup();
+            long term = group.getTerm() + Epochs.SKIPPED_TERMS_AT_RESUME;
+            List<Gap> leaderGaps = List.of(Gap.newBuilder()
+                    .setTerm(term)
+                    .setSharedPosition(1)
+                    .setStartPosition(1)
+                    .build());
+            replica.keepUnsharedMail(leaderGaps);
+            // These steps stand for the replay of the log.
+            group.stopLeadership().join();
+            group.startLeadership(term).join();
+            replica.getGapService().submitGapIfDue();
+            replica.readBarrier().join();
+            assertThat(replica.read(KeptData::listGaps)).isEqualTo(leaderGaps);
+
+            stateMachine.keepDiscardedState();
+
+            assertThat(directory.resolve("kept")).doesNotExist();
+        });
+    }
+
     private static FailureCode getFailureCode(CompletableFuture<?> response) {
         return response.handle((_, failure) -> Failures.classify(failure).getCode())
                 .join();

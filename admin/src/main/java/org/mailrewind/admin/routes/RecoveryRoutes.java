@@ -302,11 +302,14 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                                 NodeMethods.DISCARD_HISTORY,
                                 request.setGroup(recovery.group())
                                         .setLeaderTerm(leaderTerm)
+                                        .setLeaderAddress(Topologies.getAddress(
+                                                        recovery.survivor().node())
+                                                .toString())
                                         .build(),
                                 Backend.SHARD_TIMEOUT))
                         .exceptionally(failure -> {
                             LOG.warn(
-                                    "{} did not discard its replica of {}: {}",
+                                    "{} has not confirmed the discard of its replica of {}: {}",
                                     replica.getNodeName(),
                                     Topologies.describeGroup(recovery.group()),
                                     failure.toString());

@@ -17,7 +17,6 @@ import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -88,11 +87,11 @@ final class GroupHost implements ShardReplicas {
         }
     }
 
-    /** Asks the shard's leader. Without its answer, a replica that has moved may hold the last copy of some mail. */
+    /**
+     * Asks the shard's leader. Without its answer, a replica that has moved may hold the last copy of some mail. A leader of
+     * an earlier release refuses the request.
+     */
     private List<Gap> fetchGaps(int shard) throws IOException {
-        if (!Topologies.getFeatureLevel(options.storedTopology().get()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            return List.of();
-        }
         ControlRequest request = ControlRequest.newBuilder()
                 .setShard(shard)
                 .setDiscardedHistory(DiscardedHistory.getDefaultInstance())

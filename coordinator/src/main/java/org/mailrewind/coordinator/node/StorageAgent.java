@@ -253,8 +253,10 @@ public final class StorageAgent implements AutoCloseable {
         });
         server.register(NodeMethods.DISCARD_HISTORY, request -> {
             groupHost.prepareDiscard(request);
-            reconciler.getGroup(request.getGroup()).discardConflictingHistory(request.getLeaderTerm());
-            return completedFuture(DiscardHistoryResponse.getDefaultInstance());
+            return reconciler
+                    .getGroup(request.getGroup())
+                    .discardAfterVerification(NodeAddress.parse(request.getLeaderAddress()), request.getLeaderTerm())
+                    .thenApply(_ -> DiscardHistoryResponse.getDefaultInstance());
         });
         server.register(
                 NodeMethods.RESUME,

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Gap;
@@ -29,9 +31,12 @@ class GroupHostTest implements ShardReplicas {
     private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
 
     private final List<String> calls = new ArrayList<>();
+    private FeatureLevel level = FeatureLevel.RELEASE_0_3;
 
-    @Test
-    void mailIsKeptBeforeTheDeletionIfTheLeaderHasAGap() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void mailIsKeptBeforeTheDeletionIfTheLeaderHasAGap(FeatureLevel clusterLevel) throws IOException {
+        level = clusterLevel;
         deleteReplica(CompletableFuture.completedFuture(ControlResponse.newBuilder()
                 .addGaps(Gap.newBuilder().setTerm(7))
                 .build()));
@@ -49,9 +54,8 @@ class GroupHostTest implements ShardReplicas {
     }
 
     private void deleteReplica(CompletableFuture<ControlResponse> leaderResponse) throws IOException {
-        Topology topology = Topology.newBuilder()
-                .setFeatureLevel(FeatureLevel.RELEASE_0_3.getNumber())
-                .build();
+        Topology topology =
+                Topology.newBuilder().setFeatureLevel(level.getNumber()).build();
         RaftNode raft = (RaftNode)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {RaftNode.class}, (_, method, _) -> {
                     throw new AssertionError("unexpected call of " + method);

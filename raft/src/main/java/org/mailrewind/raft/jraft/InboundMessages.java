@@ -263,6 +263,16 @@ final class InboundMessages {
                     request.getHoldsAllCommittedEntries());
         }
         Incarnation<?, ?> replica = findRunning(request.getGroupId());
+        if (replica != null
+                && request.getLastLogIndex() == 0
+                && replica.node.getMembership().listAllVoters().contains(NodeAddress.parse(request.getSender()))) {
+            // With the report of a deposed leader that was paused, two emptied voters of release 0.2.0 would follow it.
+            return replica.confirmIfLeading()
+                    .handleAsync(
+                            (_, failure) ->
+                                    answerProbe(failure == null ? findRunning(request.getGroupId()) : null, request),
+                            Workers::runBlocking);
+        }
         return CompletableFuture.completedFuture(
                 supervisor != null && replica == null
                         ? supervisor.createOutOfServiceResponse()

@@ -426,6 +426,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         }
     }
 
+    /** Completes once a quorum has confirmed this replica's leadership, or at once if it does not lead. */
+    CompletableFuture<Void> confirmIfLeading() {
+        Leadership current = leadership;
+        return current == null ? CompletableFuture.completedFuture(null) : current.requestConfirmation();
+    }
+
     @Override
     public synchronized void onServingStop() {
         serving = null;

@@ -2,6 +2,7 @@ package org.mailrewind.raft.jraft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
@@ -66,19 +67,22 @@ final class PendingDiscard {
                 || !requestInFlight.compareAndSet(false, true)) {
             return;
         }
+        requestVerification(context, groupId, peer).whenComplete((response, _) -> {
+            if (response != null && isProof(context, peer, response)) {
+                proven = true;
+            }
+            requestInFlight.set(false);
+        });
+    }
+
+    /** The response is empty unless {@code peer} has read its copy and found it intact. */
+    static CompletableFuture<ProbeResponse> requestVerification(NodeContext context, String groupId, NodeAddress peer) {
         ProbeRequest request = ProbeRequest.newBuilder()
                 .setGroupId(groupId)
                 .setSender(context.address().toString())
                 .setVerifyCopy(true)
                 .build();
-        context.client()
-                .call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT)
-                .whenComplete((response, _) -> {
-                    if (response != null && isProof(context, peer, response)) {
-                        proven = true;
-                    }
-                    requestInFlight.set(false);
-                });
+        return context.client().call(peer, LibraryProtocol.PROBE, request, PROOF_TIMEOUT);
     }
 
     private boolean isProof(NodeContext context, NodeAddress peer, ProbeResponse response) {

@@ -204,6 +204,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
+        return supervisor.discardAfterVerification(leader, leaderTerm);
+    }
+
+    @Override
     public CompletableFuture<Void> writeCheckpoint() {
         return runIfInService(Incarnation::writeCheckpoint);
     }

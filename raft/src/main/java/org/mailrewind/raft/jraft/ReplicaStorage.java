@@ -173,8 +173,6 @@ record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, GroupDirect
 
     /** Keeps nothing, because the term and the positions of one history mean nothing in another. */
     void discardHistory() throws IOException {
-        directory.markConflicting();
-        keepDiscardedState();
         directory.clearLossMarkers();
         discardAll(LogPosition.EMPTY);
         directory.clearPositions();

@@ -3,18 +3,22 @@ package org.mailrewind.raft.jraft;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.raft.HaltException;
+import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
@@ -37,6 +41,10 @@ final class ReplicaSupervisor<A, R> {
                     + " a restore, and may hold acknowledged writes that the group lacks; it keeps its data, so copy that if"
                     + " needed, then see `cluster force-recover`";
 
+    private static final Duration LEADER_PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+    private record VerifiedLeader(NodeAddress address, long term) {}
+
     private final NodeContext context;
     private final String groupId;
     private final List<NodeAddress> initialVoters;
@@ -51,6 +59,7 @@ final class ReplicaSupervisor<A, R> {
 
     private volatile @Nullable Incarnation<A, R> incarnation;
     private volatile @Nullable PendingDiscard pendingDiscard;
+    private volatile @Nullable VerifiedLeader verifiedLeader;
     /** The last entry of the data that is kept because of {@link RecoveryAction#KEEP_CONFLICTING_HISTORY}. */
     private volatile @Nullable LogPosition conflictingEntry;
 
@@ -158,13 +167,56 @@ final class ReplicaSupervisor<A, R> {
 
     /** See {@link RaftGroup#discardConflictingHistory}. */
     void discardConflictingHistory(long leaderTerm) {
-        long term = getStoredTerm();
-        if (neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY
-                || (term > 0 && !Epochs.isSameEpoch(term, leaderTerm))) {
+        if (conflictsWith(leaderTerm)) {
             fail(
                     RecoveryAction.ADOPT_NEW_HISTORY,
                     new IOException("an operator has discarded its conflicting history"));
         }
+    }
+
+    /** See {@link RaftGroup#discardAfterVerification}. */
+    CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
+        if (!conflictsWith(leaderTerm)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // The replicas of the old history must not elect a leader meanwhile.
+        fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(leader + " leads another history"));
+        return PendingDiscard.requestVerification(context, groupId, leader)
+                .thenAccept(response -> {
+                    if (!hasHistory(response, leaderTerm)) {
+                        throw new RaftException(
+                                RaftException.Reason.NOT_LEADER,
+                                leader + " has not verified an intact copy of group " + groupId);
+                    }
+                    verifiedLeader = new VerifiedLeader(leader, leaderTerm);
+                    discardConflictingHistory(leaderTerm);
+                })
+                // The discard proceeds if the caller cancels its future.
+                .copy();
+    }
+
+    private static boolean hasHistory(ProbeResponse response, long term) {
+        return response.getRunning() && Epochs.isSameEpoch(response.getTerm(), term);
+    }
+
+    /** A discard can wait for disk space long after the verification. Blocks. */
+    private boolean isVerifiedLeaderLost() {
+        VerifiedLeader leader = verifiedLeader;
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setGroupId(groupId)
+                .setSender(context.address().toString())
+                .build();
+        return leader != null
+                && context.client()
+                        .call(leader.address(), LibraryProtocol.PROBE, request, LEADER_PROBE_TIMEOUT)
+                        .handle((response, _) -> response == null || !hasHistory(response, leader.term()))
+                        .join();
+    }
+
+    private boolean conflictsWith(long leaderTerm) {
+        long term = getStoredTerm();
+        return neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY
+                || (term > 0 && !Epochs.isSameEpoch(term, leaderTerm));
     }
 
     /** Returns the last entry of the damaged or conflicting data that a forced recovery could use, or {@link LogPosition#EMPTY}. */
@@ -388,9 +440,20 @@ final class ReplicaSupervisor<A, R> {
                 case KEEP_CONFLICTING_HISTORY, ADOPT_NEW_HISTORY -> {
                     continuity.recordLoss();
                     LogPosition lastEntry = storage.getLastEntry();
-                    if (action == RecoveryAction.KEEP_CONFLICTING_HISTORY && lastEntry.index() > 0) {
-                        conflictingEntry = lastEntry;
-                        directory.markConflicting();
+                    boolean hasEntries = lastEntry.index() > 0;
+                    conflictingEntry = hasEntries ? lastEntry : null;
+                    directory.markConflicting();
+                    if (action == RecoveryAction.KEEP_CONFLICTING_HISTORY && hasEntries) {
+                        return false;
+                    }
+                    storage.keepDiscardedState();
+                    if (hasEntries && isVerifiedLeaderLost()) {
+                        LOG.warn(
+                                "Group {} keeps its conflicting history: {} no longer answers",
+                                groupId,
+                                verifiedLeader);
+                        neededAction.compareAndSet(action, RecoveryAction.KEEP_CONFLICTING_HISTORY);
+                        attemptedAction = null;
                         return false;
                     }
                     conflictingEntry = null;
@@ -483,7 +546,7 @@ final class ReplicaSupervisor<A, R> {
 
     /** Returns the incarnation that campaigns as the only voter, or null if the local data is unusable. Blocks. */
     synchronized @Nullable Incarnation<A, R> forceElection() throws IOException {
-        if (neededAction.get() == RecoveryAction.KEEP_CONFLICTING_HISTORY && hasConflictingHistory()) {
+        if (neededAction.get() != RecoveryAction.HALT && hasConflictingHistory()) {
             directory.clearConflictingMarker();
             conflictingEntry = null;
             neededAction.set(RecoveryAction.RESTART);

@@ -1,6 +1,7 @@
 package org.mailrewind.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.raft.jraft.TestCluster.waitUntil;
 
 import java.io.IOException;
@@ -68,10 +69,47 @@ class ConflictingHistoryTest {
     }
 
     private void discardAndRejoin(List<Node> conflictingNodes, String... expectedValues) {
-        long term = cluster.waitForLeader().group.getTerm();
-        conflictingNodes.forEach(node -> node.group.discardConflictingHistory(term));
+        Node leader = cluster.waitForLeader();
+        long term = leader.group.getTerm();
+        conflictingNodes.forEach(node ->
+                node.group.discardAfterVerification(leader.address, term).join());
         cluster.changeReplicas(cluster.nodes);
         cluster.waitForValues(expectedValues);
+    }
+
+    @Test
+    void replicaIsNotDiscardedForASurvivorWithUnreadDamage() throws IOException {
+        recoverAndAppend(first, "current");
+        startAndWaitForConflict(second, "common");
+        first.group.writeCheckpoint().join();
+        RecoveryTest.damageFile(first.findFile("state.values"), "current");
+        long term = first.group.getTerm();
+
+        assertThatThrownBy(() -> second.group
+                        .discardAfterVerification(first.address, term)
+                        .join())
+                .hasMessageContaining("has not verified an intact copy");
+
+        assertThat(second.group.hasConflictingHistory()).isTrue();
+        assertThat(second.state.copyValues()).containsExactly("common");
+    }
+
+    @Test
+    void delayedDiscardErasesNothingAfterTheLossOfTheSurvivor() throws IOException {
+        recoverAndAppend(first, "lost");
+        startAndWaitForConflict(second, "common");
+        second.state.keepFailure = new IOException("No space left on device");
+        second.group
+                .discardAfterVerification(first.address, first.group.getTerm())
+                .join();
+        waitUntil("a failed attempt", () -> second.state.keptValues != null);
+        first.kill();
+
+        second.state.keepFailure = null;
+        waitUntil("an attempt with enough space", () -> second.state.hasKeptState);
+        second.group.forceRecover().join();
+
+        assertThat(second.state.copyValues()).containsExactly("common");
     }
 
     @Test

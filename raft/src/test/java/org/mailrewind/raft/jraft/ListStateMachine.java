@@ -36,6 +36,8 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     volatile IOException installFailure;
     volatile IOException salvageFailure;
+    volatile IOException keepFailure;
+    volatile boolean hasKeptState;
     volatile List<String> keptValues;
     volatile boolean hasKeptUnopenedFiles;
     volatile String[] salvagedFileNames;
@@ -112,8 +114,13 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     }
 
     @Override
-    public void keepDiscardedState() {
+    public void keepDiscardedState() throws IOException {
+        IOException failure = keepFailure;
         keptValues = copyValues();
+        if (failure != null) {
+            throw failure;
+        }
+        hasKeptState = true;
     }
 
     private void readCheckpoint(Path directory) throws IOException {

@@ -26,11 +26,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.jraft.TestCluster.Node;
+import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.raft.wal.WriteAheadLog;
+import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 
 /** Two or three faults at once, and the operator's ways out of them. */
@@ -350,6 +352,25 @@ class MultipleFaultTest {
                     .setLastLogIndex(1)
                     .build());
             waitUntil("a campaign", () -> third.group.getTerm() > term);
+        }
+    }
+
+    @Test
+    void leaderWithoutAQuorumDoesNotReportToAnEmptiedVoter() throws IOException {
+        startCluster(TestCluster.NO_DEMOTION);
+        Node leader = cluster.waitForLeader();
+        List<Node> followers = cluster.listOthers(leader);
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setGroupId(TestCluster.GROUP)
+                .setSender(followers.getFirst().address.toString())
+                .build();
+        try (RpcClient client = cluster.network.newClient(leader.address)) {
+            followers.forEach(node -> cluster.network.isolate(node.address));
+
+            ProbeResponse response = client.call(leader.address, LibraryProtocol.PROBE, request, Duration.ofMinutes(1))
+                    .join();
+
+            assertThat(response.getLeader()).isFalse();
         }
     }
 
