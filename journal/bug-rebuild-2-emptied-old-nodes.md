@@ -20,4 +20,8 @@
 `unfencedReplicaIgnoresThePreVotesOfTwoEmptiedPeersOfAnEarlierRelease` and the extended test above failed with these fixes disabled. So did the script's
 scenario `frozen` (5 emails missing, a UID reused), which passes with them. Its first version passed without a fix, because the paused node found the emails in its socket buffers.
 
-By reading, two emptied nodes of 0.2.0 still acknowledge a deposed leader that wakes before it has stepped down. That was not run.
+**A paused leader.** Two emptied nodes of 0.2.0 also acknowledged a deposed leader that continued before it had stepped down, and 5 emails were missing.
+Their fences need its report, so a leader now answers the probe of a voter with an empty log only after a quorum has confirmed it.
+`leaderWithoutAQuorumDoesNotReportToAnEmptiedVoter` and `emptied_old_nodes_follow_paused_leader.py` failed without that, and pass.
+The script's first three versions passed without a fix. It failed once the pause was shorter than SOFAJRaft's own timeout of about 5 s,
+so on a slow machine it shows nothing. A paused leader that runs 0.2.0 itself makes no such check.

@@ -8,5 +8,7 @@
   delivery then decides. A record in the leader's memory would not do, because a failover is the usual cause of the retry.
 - **Cost:** a refused `RCPT` reads up to 1,000 history records. Another email of that sender and size gets its 452 after the data, which in an SMTP
   transaction with several recipients costs one retry.
-- **Left:** a retry more than 2 hours or 1,000 verbs later, one to a mailbox that has come to exceed its quota, and one below feature level 3 still get 452.
+- **Extended (quota-1):** the search now covers the 7 days in which a repeat is recognized. After 10,000 records it accepts the recipient, so such a busy full
+  mailbox refuses only after the data. The test below and `fullMailboxAcceptsTheRecipientOfARepeatAfterManyVerbs` failed without that; no script covers it.
+- **Left:** a retry whose delivery a shorter retention window has dropped, one to a mailbox that has come to exceed its quota, and one below feature level 3 still get 452.
 - **Test:** `DeliveryTest.fullMailboxAcceptsTheRecipientOfAPossibleRepeat` failed without the fix. `retry_is_refused_by_its_own_copy.py` exited with 1, and now with 0.

@@ -19,7 +19,7 @@ Its import can return mail that was deleted after the recovery.
 after a recovery by 0.2.0, which logs no gap; both sides now derive the number of such recoveries from their terms. `KeptDataTest.mailOfADeletedMailboxIsKept` and
 `ReplicatedShardTest.movedReplicaKeepsItsMailAfterARecoveryWithoutAGap` failed with these fixes disabled. Neither case was run on real processes.
 
-**Not covered,** by reading: a moved replica that returns below feature level 3, and damage to older mail on the survivor that nobody has detected when the others are discarded.
+**Fixed later** ([kept-1 and kept-3](bug-kept-1-to-5-discarded-replicas.md)): a moved replica that returns below feature level 3, and damage to older mail on the survivor that nobody has detected when the others are discarded.
 
 **Tests.** `ShardReplicaTest.gapSharesOnlyIntactVerbsThatWereCommittedBeforeTheRecovery` failed in both cases when the gap took the last position.
 `returning_replicas_erase_intact_body.py` and `paused_survivor_erases_lost_mail.py` pass.

@@ -25,7 +25,7 @@ from upgrade_locks_out_running_frontend import enter_network_namespace
 def run_scenario(arguments: argparse.Namespace) -> str | None:
     old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
     enter_network_namespace()
-    with Cluster(arguments.base_port, 5, settings={"cluster.election_timeout": "3s"}) as cluster:
+    with Cluster(arguments.base_port, 5, settings={"cluster.election_timeout": "1s"}) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])
         time.sleep(5)
@@ -48,7 +48,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             cluster.start_node(number, launcher=LAUNCHER if arguments.control else old_launcher)
         wait_until(lambda: all(groups[number].exists() for number in followers), 90, "the empty replicas")
         subprocess.run(["nft", "delete", "table", "inet", "pause"], check=True)
-        time.sleep(3)
+        # After a pause of 4.5 s, the timer of SOFAJRaft would depose the leader as soon as it continues.
         cluster.signal_node(leader, signal.SIGCONT)
         if not poll_until(lambda: cluster.try_deliver(ADDRESS, "after") == 250, 30, 1):
             log_progress(f"the shard waits: {cluster.describe_status(leader)}")
