@@ -5,14 +5,13 @@
 | Id | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
 | model-2, model-3, losses | A client's copy is cancelled and reinstated. Emptying the original's folder and then the copy's loses the email | The first removal relied on a message that had no pending return on the later timeline | A removal passes its pending return to a remaining message, and records which, so every timeline does the same |
-| model-1 | After a revert, a `STORE` of `\Deleted` that names a message's old and new UID is skipped | `Selector` kept the lower, retired UID | The present UID takes precedence |
+| model-1 | After a revert, a `STORE` of `\Deleted` that names a message's old and new UID is skipped | `Selector` kept the lower, retired UID | The present UID [takes precedence](bug-model-1-retired-uid-shadows-live-uid.md) |
 | model-4 | A skipped forwarded deletion makes mail unread that was opened in INBOX | Only an opening while displaced cleared the mark of a gained `\Seen` | Every opening does |
 
 **Cost.** Unopened mail that its user moved from INBOX to another folder can take over a copy's pending return, and then returns once.
 
 **Not covered,** by reading the code. If the user deletes the original in INBOX, it has no pending return to pass on. A copy from before the cutover that a
-later undo cancels and reinstates then has none either. The fix of model-1 applies within one page: with its two UIDs in different pages, a message is
-copied twice, or deleted and also listed as restored. An `EXPUNGE` that names both still counts as forwarded.
+later undo cancels and reinstates then has none either.
 
 **Tests.** Four new cases of `ReturnFoldersTest` failed without the fixes. `reinstated_copy_loses_return_folder`, `abandoned_group_row_suppresses_return`,
 `retired_uid_shadows_live_uid` and `skipped_stale_deletion_clears_seen` in `bug-tests/undo` exit with 0. The model of `UndoPropertyTest` has the same changes, by the same author.

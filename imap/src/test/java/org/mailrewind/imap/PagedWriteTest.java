@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -119,6 +120,40 @@ class PagedWriteTest {
         assertThat(responses.getLast()).contains(" 1:1023 1:1023]");
     }
 
+    /** With 1,024 messages, the retired UID and the live UID of each are in different pages. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1024})
+    void deletionByRetiredAndLiveUidAppliesToTheLiveUid(int count) throws IOException {
+        selectRetiredAndLiveUids(count);
+
+        client.run("STORE 1:* +FLAGS.SILENT \\Deleted");
+        client.run("EXPUNGE");
+
+        assertThat(countMessages("Junk")).isZero();
+        assertThat(countMessages("INBOX")).as("no follow-up notice").isEqualTo(1024 - count);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1024})
+    void failedConditionalStoreListsRetiredAndLiveUid(int count) throws IOException {
+        selectRetiredAndLiveUids(count);
+
+        assertThat(client.run("STORE 1:* (UNCHANGEDSINCE 1) +FLAGS Red").getLast())
+                .contains("[MODIFIED 1:" + 2 * count + "]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COPY, 3", "COPY, 1024", "MOVE, 3", "MOVE, 1024"})
+    void transferByRetiredAndLiveUidReportsTheLiveUid(String command, int count) throws IOException {
+        selectRetiredAndLiveUids(count);
+
+        assertThat(client.run(command + " 1:* Archive"))
+                .filteredOn(line -> line.contains("[COPYUID"))
+                .singleElement()
+                .asString()
+                .contains(" %d:%d 1:%d]".formatted(count + 1, 2 * count, count));
+    }
+
     @Test
     void spannedUidsArePagedApartFromTheWrite() throws IOException {
         other.run("SELECT INBOX");
@@ -183,6 +218,15 @@ class PagedWriteTest {
         other.run("DELETE Keep");
 
         assertThat(client.exchange("STORE 1:* +FLAGS \\Seen").getLast()).startsWith("t NO [NONEXISTENT]");
+    }
+
+    /** Selects Junk with a view that holds each of {@code count} messages under a retired UID and a live UID. */
+    private void selectRetiredAndLiveUids(int count) throws IOException {
+        client.run("MOVE 1:" + count + " Junk");
+        client.run("SELECT Junk");
+        SERVER.cutOver(address, "Junk", UidSet.ofRange(1, count), "Sent");
+        SERVER.cutOver(address, "Sent", UidSet.ofRange(1, count), "Junk");
+        assertThat(client.run("SEARCH ALL")).contains("* " + 2 * count + " EXISTS");
     }
 
     private void replaceTargetBeforeSecondPage(Predicate<MailboxRequest> isPage) {

@@ -93,9 +93,10 @@ final class MessageCommands {
                                 : selected);
             }
         }
+        UidSet modifiedUids = modified.build().union(findModifiedDuplicates(request, page));
         StoredFlags.Builder result = StoredFlags.newBuilder();
-        if (named.size() < page.messages().size()) {
-            result.setModified(modified.build().toProto());
+        if (!modifiedUids.isEmpty()) {
+            result.setModified(modifiedUids.toProto());
         }
         if (!named.isEmpty()) {
             boolean split = request.getSelection().getResumed() || page.resumeUid() != 0 || result.hasModified();
@@ -125,6 +126,23 @@ final class MessageCommands {
         return finishPage(page, request.getSelection().getFolderId())
                 .setStoredFlags(result)
                 .build();
+    }
+
+    /** Returns the duplicates of {@code page} that fail {@code unchanged_since}. */
+    private UidSet findModifiedDuplicates(StoreFlags request, Page page) {
+        if (!request.hasUnchangedSince() || !log.isAtLevel3()) {
+            return UidSet.EMPTY;
+        }
+        UidSet.Builder uids = new UidSet.Builder();
+        for (Selected duplicate : page.duplicates()) {
+            boolean isInFolder =
+                    duplicate.message().folderId() == request.getSelection().getFolderId();
+            long modseq = isInFolder ? duplicate.message().modseq() : getModseq(duplicate);
+            if (Long.compareUnsigned(modseq, request.getUnchangedSince()) > 0) {
+                uids.add(duplicate.getUid());
+            }
+        }
+        return uids.build();
     }
 
     /**

@@ -3,10 +3,11 @@ package org.mailrewind.shard.machine;
 import static org.mailrewind.client.MailboxClient.PAGE_MESSAGE_COUNT;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,7 @@ public final class Selector {
     private static final int MAX_CHECKED_ORDINAL_COUNT = 32;
 
     /**
+     * @param duplicates the UIDs whose messages the command selects through another UID
      * @param spannedUids the selection's {@code spanned_uids} that it does not name
      * @param resumeUid the first UID that the page does not cover, or zero
      * @param lacksMessage whether a UID names a message that a cutover removed or, with {@code require_all}, no message
@@ -45,6 +47,7 @@ public final class Selector {
      */
     record Page(
             List<Selected> messages,
+            List<Selected> duplicates,
             UidSet spannedUids,
             long resumeUid,
             boolean lacksMessage,
@@ -90,15 +93,15 @@ public final class Selector {
     /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
     private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
 
-    /** Whether a message's own UID takes precedence over its retired ones. */
-    private boolean prefersPresentUid;
-
     /** Whether the UID of a message that a cutover removed selects another message of its delivery. */
     private boolean replacesRemovedMessage;
 
     private UidSet requiredUids = UidSet.EMPTY;
     private UidSet spannedUids = UidSet.EMPTY;
     private UidSet rejectedRanges = UidSet.EMPTY;
+
+    /** The UIDs that take precedence over a retired UID of the same message, even from a later page. */
+    private UidSet preferredUids = UidSet.EMPTY;
 
     /** The first named UID whose message a cutover has, or may have, removed. */
     private long firstRemovedUid = Long.MAX_VALUE;
@@ -131,15 +134,12 @@ public final class Selector {
     }
 
     static Page select(VerbLog log, Selection selection, long truncationUid, KeywordLimit limit) {
-        Selector selector = new Selector(log.mailbox(), selection.getFolderId(), limit);
-        selector.prefersPresentUid = log.isAtLevel3();
-        return selector.selectPage(selection, truncationUid);
+        return new Selector(log.mailbox(), selection.getFolderId(), limit).selectPage(selection, truncationUid);
     }
 
     /** A COPY that has begun cannot be refused, so its later pages copy the email of a removed message from another one. */
     static Page selectCopySources(VerbLog log, Selection selection, long truncationUid) {
         Selector selector = new Selector(log.mailbox(), selection.getFolderId(), KeywordLimit.of(log));
-        selector.prefersPresentUid = log.isAtLevel3();
         selector.replacesRemovedMessage = log.isAtLevel3() && selection.getResumed();
         return selector.selectPage(selection, truncationUid);
     }
@@ -148,6 +148,7 @@ public final class Selector {
         UidSet uids = getNamedUids(selection);
         addPresent(uids);
         addForwarded(uids, (_, _) -> true);
+        preferLiveUids(UidSet.fromProto(selection.getUids()));
         requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
         spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
         if (!selection.getResumed() || !selection.hasSpannedUids()) {
@@ -170,7 +171,9 @@ public final class Selector {
     static Page selectDeleted(VerbLog log, Selection selection, long firstUid, long truncationUid) {
         Selector selector = new Selector(log.mailbox(), selection.getFolderId(), KeywordLimit.of(log));
         UidSet uids = selector.getNamedUids(selection);
-        selector.addDeleted(firstUid == 0 ? uids : uids.union(UidSet.ALL.startingAt(firstUid)));
+        UidSet trailingUids = firstUid == 0 ? UidSet.EMPTY : UidSet.ALL.startingAt(firstUid);
+        selector.addDeleted(uids.union(trailingUids));
+        selector.preferLiveUids(UidSet.fromProto(selection.getUids()).union(trailingUids));
         selector.addForwarded(
                 uids,
                 (redirect, message) -> Flags.hasAny(message.flags(), Flags.DELETED)
@@ -178,6 +181,18 @@ public final class Selector {
         selector.checkFolderKnown();
         boolean coversTruncatedUids = firstUid != 0 && firstUid <= truncationUid && !selector.mayHaveRedirects();
         return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
+    }
+
+    private void preferLiveUids(UidSet uids) {
+        if (mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            preferredUids = uids;
+        }
+    }
+
+    private boolean isSupersededByLiveUid(Selected selected) {
+        return selected.redirect() != null
+                && selected.message().folderId() == folderId
+                && preferredUids.contains(selected.message().uid());
     }
 
     /** A folder that a cutover removed still forwards its UIDs. */
@@ -353,7 +368,9 @@ public final class Selector {
 
     private Page createPage(long truncationUid) {
         long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
-        Map<MessageId, Selected> messagesById = new LinkedHashMap<>();
+        List<Selected> messages = new ArrayList<>();
+        List<Selected> duplicates = new ArrayList<>();
+        Set<MessageId> ids = new HashSet<>();
         int count = 0;
         int foundCount = 0;
         for (Map.Entry<Long, @Nullable Selected> candidate : candidates.entrySet()) {
@@ -367,14 +384,17 @@ public final class Selector {
             Selected selected = candidate.getValue();
             if (selected != null) {
                 foundCount++;
-                if (prefersPresentUid && selected.redirect() == null) {
-                    messagesById.remove(selected.message().id());
+                if (!isSupersededByLiveUid(selected)
+                        && ids.add(selected.message().id())) {
+                    messages.add(selected);
+                } else {
+                    duplicates.add(selected);
                 }
-                messagesById.putIfAbsent(selected.message().id(), selected);
             }
         }
         return new Page(
-                List.copyOf(messagesById.values()),
+                messages,
+                duplicates,
                 spannedUids,
                 endUid == Long.MAX_VALUE ? 0 : endUid,
                 firstRemovedUid < endUid

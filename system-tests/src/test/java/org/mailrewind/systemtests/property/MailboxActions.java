@@ -378,7 +378,7 @@ final class MailboxActions {
         return resolveUids(selection, _ -> true);
     }
 
-    /** Returns the messages in the order of their lowest UIDs, each once. */
+    /** Returns each message once, in UID order: by its live UID if that is listed at level 3, else by its lowest. */
     private List<Resolved> resolveUids(UidSelection selection, Predicate<FolderUid> isForwarded) {
         long folderId = selection.folderId();
         Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folderId());
@@ -392,9 +392,16 @@ final class MailboxActions {
                 && absentUids.stream().allMatch(uid -> mailbox.forwards.find(folderId, uid) != null)) {
             selection.unlistedRange().stream().forEach(uids::add);
         }
+        Set<MessageKey> namedByLiveUid = selection.uids().stream()
+                .filter(present::containsKey)
+                .map(present::get)
+                .collect(Collectors.toSet());
         Map<MessageKey, Resolved> messages = new LinkedHashMap<>();
         for (long uid : uids) {
             Forward forward = mailbox.forwards.find(folderId, uid);
+            if (forward != null && guardsForwarding() && namedByLiveUid.contains(forward.message())) {
+                continue;
+            }
             MessageKey key = forward != null ? forward.message() : present.get(uid);
             if (key != null && (forward == null || isForwarded.test(new FolderUid(folderId, uid)))) {
                 var named = model.nameMessage(
@@ -406,9 +413,6 @@ final class MailboxActions {
                 } else if (forward != null && !model.isSeen(key)) {
                     // A client that has never fetched a message can name it only by its sequence number.
                     statistics.count("forwarded sequence numbers");
-                }
-                if (forward == null && model.getRulesVersion() >= 3) {
-                    messages.remove(key);
                 }
                 messages.putIfAbsent(
                         key, new Resolved(named, new FolderUid(folderId, uid), forward == null ? 0 : forward.undo()));
