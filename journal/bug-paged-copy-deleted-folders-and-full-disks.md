@@ -8,6 +8,9 @@ An independent tester (a model) suggested these three cases without running them
 | The destination is deleted | `BYE`; the copies are gone with the folder, and the source is whole | Not a bug |
 | The disks fall below `storage.disk_reserve` | `BYE` after 50 s, with 20,000 of 262,144 messages copied (one run, on a tmpfs) | Open, as a cause of B3 |
 
+**Why a full disk leaves it partial.** Each page is a committed log entry of its own, and the first reserves quota but no disk space. Below the
+reserve the shard refuses the next page. The front-end retries it for 50 s and then sends `BYE`, because `NO` would claim that nothing was copied.
+
 **Rejected,** without building it: letting later pages use the disk reserve. A `COPY` has no size limit, so one user could use up the half
 that expunges and purges need to free space, and the `COPY` would still stop there.
 

@@ -120,6 +120,25 @@ class PagedWriteTest {
         assertThat(responses.getLast()).contains(" 1:1023 1:1023]");
     }
 
+    /** Without the appended UID 1, only a scan finds another message of the email of UID 1000. */
+    @Test
+    void copyThatHasBegunCompletesIfACutoverRemovesAnEmail() throws IOException {
+        client.run("STORE 1 +FLAGS.SILENT \\Deleted");
+        client.run("EXPUNGE");
+        client.appendMessages("INBOX", 2);
+        AtomicInteger pageCount = new AtomicInteger();
+        SERVER.runBefore(
+                request -> request.hasCopy() && pageCount.incrementAndGet() == 2,
+                () -> SERVER.cutOver(address, "INBOX", UidSet.of(1000, 1025), _ -> null));
+
+        List<String> responses = client.run("COPY 1:* Archive");
+
+        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
+        assertThat(responses.getLast())
+                .as("the email of UID 1000 has other messages")
+                .contains(" 2:1024,1026 1:1024]");
+    }
+
     /** With 1,024 messages, the retired UID and the live UID of each are in different pages. */
     @ParameterizedTest
     @ValueSource(ints = {3, 1024})

@@ -238,12 +238,30 @@ final class MessageCommands {
         if (!page.messages().isEmpty()) {
             Verb.Builder verb = Verb.newBuilder().setCopy(Copy.newBuilder().setDestination(destination.getName()));
             long position = log.apply(verb, page.messages()).getPosition();
+            List<Selected> deletedCopies = new ArrayList<>();
             for (int ordinal = 0; ordinal < page.messages().size(); ordinal++) {
-                placed.addSourceUids((int) page.messages().get(ordinal).getUid());
-                placed.addUids((int) getMessage(MessageId.of(position, ordinal)).uid());
+                Selected source = page.messages().get(ordinal);
+                StoredMessage copy = getMessage(MessageId.of(position, ordinal));
+                placed.addSourceUids((int) source.getUid()).addUids((int) copy.uid());
+                if (page.replacementIds().contains(source.message().id())
+                        && Flags.hasAny(copy.flags(), Flags.DELETED)) {
+                    deletedCopies.add(new Selected(copy, null, destination.getName()));
+                }
             }
+            clearDeletedFlag(deletedCopies);
         }
         return finishTransfer(page, request.getSelection().getFolderId(), destination, placed);
+    }
+
+    /** The client relies on these copies, and did not name the replacements from which they inherited \Deleted. */
+    private void clearDeletedFlag(List<Selected> copies) {
+        if (!copies.isEmpty()) {
+            SetFlags.Builder setFlags = SetFlags.newBuilder()
+                    .setOperation(FlagOperation.FLAG_OPERATION_REMOVE)
+                    .setFlags(Flags.of(Flags.DELETED))
+                    .setSplit(true);
+            log.apply(Verb.newBuilder().setSetFlags(setFlags), copies);
+        }
     }
 
     private Page requireComplete(Page page) {

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -35,11 +34,9 @@ public final class Selector {
     /** Bounds the search for a gap in an unlisted range. A longer range without a gap so far is a compressed list. */
     private static final int MAX_CHECKED_REDIRECT_COUNT = 4 * PAGE_MESSAGE_COUNT;
 
-    /** Bounds the search for another message of a delivery. */
-    private static final int MAX_CHECKED_ORDINAL_COUNT = 32;
-
     /**
      * @param duplicates the UIDs whose messages the command selects through another UID
+     * @param replacementIds the messages that are selected instead of one that a cutover removed
      * @param spannedUids the selection's {@code spanned_uids} that it does not name
      * @param resumeUid the first UID that the page does not cover, or zero
      * @param lacksMessage whether a UID names a message that a cutover removed or, with {@code require_all}, no message
@@ -48,6 +45,7 @@ public final class Selector {
     record Page(
             List<Selected> messages,
             List<Selected> duplicates,
+            Set<MessageId> replacementIds,
             UidSet spannedUids,
             long resumeUid,
             boolean lacksMessage,
@@ -93,7 +91,7 @@ public final class Selector {
     /** A null value is a retired UID that selects nothing, and counts against the page so that the work is bounded. */
     private final NavigableMap<Long, @Nullable Selected> candidates = new TreeMap<>();
 
-    /** Whether the UID of a message that a cutover removed selects another message of its delivery. */
+    /** Whether the UID of a message that a cutover removed selects another message of its email. */
     private boolean replacesRemovedMessage;
 
     private UidSet requiredUids = UidSet.EMPTY;
@@ -103,8 +101,10 @@ public final class Selector {
     /** The UIDs that take precedence over a retired UID of the same message, even from a later page. */
     private UidSet preferredUids = UidSet.EMPTY;
 
-    /** The first named UID whose message a cutover has, or may have, removed. */
-    private long firstRemovedUid = Long.MAX_VALUE;
+    /** The named UIDs whose messages a cutover has, or may have, removed, in ascending order. */
+    private final List<UidRedirect> removedRedirects = new ArrayList<>();
+
+    private final Set<MessageId> replacementIds = new HashSet<>();
 
     private long keywordBytes;
 
@@ -148,6 +148,9 @@ public final class Selector {
         UidSet uids = getNamedUids(selection);
         addPresent(uids);
         addForwarded(uids, (_, _) -> true);
+        if (replacesRemovedMessage) {
+            replaceRemovedMessages();
+        }
         preferLiveUids(UidSet.fromProto(selection.getUids()));
         requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
         spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
@@ -191,6 +194,7 @@ public final class Selector {
 
     private boolean isSupersededByLiveUid(Selected selected) {
         return selected.redirect() != null
+                && !replacementIds.contains(selected.message().id())
                 && selected.message().folderId() == folderId
                 && preferredUids.contains(selected.message().uid());
     }
@@ -307,22 +311,8 @@ public final class Selector {
             }
             mailbox.getMessages().visitRedirects(folderId, uids.getFirst(i), uids.getLast(i), redirect -> {
                 StoredMessage message = follow(redirect);
-                StoredMessage replacement = replacesRemovedMessage && redirect.state() == UidRedirect.State.REMOVED
-                        ? findDeliveredMessage(redirect.messageId().getPosition())
-                        : null;
-                if (replacement != null) {
-                    candidates.put(
-                            redirect.uid(),
-                            new Selected(
-                                    replacement,
-                                    redirect,
-                                    mailbox.getFolders()
-                                            .get(replacement.folderId())
-                                            .getName()));
-                    return countKeywords(redirect.uid(), replacement) && hasCapacity.getAsBoolean();
-                }
                 if (message == null && mayBeRemovedByCutover(redirect)) {
-                    firstRemovedUid = Math.min(firstRemovedUid, redirect.uid());
+                    removedRedirects.add(redirect);
                 }
                 String observedFolder = folder != null ? folder.getName() : redirect.folder();
                 candidates.put(
@@ -335,13 +325,22 @@ public final class Selector {
         }
     }
 
-    private @Nullable StoredMessage findDeliveredMessage(long emailId) {
-        return IntStream.range(0, MAX_CHECKED_ORDINAL_COUNT)
-                .mapToObj(ordinal -> mailbox.getMessages().find(MessageId.of(emailId, ordinal)))
-                .filter(message -> message != null && message.emailId().value() == emailId)
-                .filter(message -> !Flags.hasAny(message.flags(), Flags.DELETED))
-                .findFirst()
-                .orElse(null);
+    /** Lets each of {@code removedRedirects} select another message of its email, or nothing if the email has none. */
+    private void replaceRemovedMessages() {
+        Map<MessageId, StoredMessage> replacements = new ReplacementFinder(mailbox)
+                .findReplacements(
+                        removedRedirects.stream().map(UidRedirect::messageId).toList());
+        for (UidRedirect redirect : removedRedirects) {
+            StoredMessage replacement = replacements.get(redirect.messageId());
+            if (replacement != null) {
+                String observedFolder =
+                        mailbox.getFolders().get(replacement.folderId()).getName();
+                candidates.put(redirect.uid(), new Selected(replacement, redirect, observedFolder));
+                replacementIds.add(replacement.id());
+                countKeywords(redirect.uid(), replacement);
+            }
+        }
+        removedRedirects.clear();
     }
 
     /** Nothing records whether a later cutover or a verb removed a message that an earlier cutover had moved. */
@@ -395,9 +394,10 @@ public final class Selector {
         return new Page(
                 messages,
                 duplicates,
+                replacementIds,
                 spannedUids,
                 endUid == Long.MAX_VALUE ? 0 : endUid,
-                firstRemovedUid < endUid
+                (!removedRedirects.isEmpty() && removedRedirects.getFirst().uid() < endUid)
                         || foundCount < requiredUids.between(1, endUid - 1).size(),
                 rejectedRanges.contains(endUid));
     }

@@ -654,8 +654,44 @@ class ReturnFoldersTest extends UndoFixture {
 
         call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
         Selection.Builder selection = Requests.select(getFolderId("INBOX"), UidSet.of(1));
-        assertThatThrownBy(() -> call(Requests.copy(selection.setResumed(true), "Archive")))
-                .hasMessageContaining("no longer exists");
+        call(Requests.copy(selection.setResumed(true), "Sent"));
+        call(Requests.expunge(selectAll("Sent")));
+
+        assertThat(listMessages()).contains("Sent: spam");
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+    }
+
+    @Test
+    void laterPageOfACopyOmitsACancelledAppendThatARevertRestores() {
+        call(Requests.append("Drafts", "cancelled").setClientAddress(OTHER_CLIENT));
+        call(Requests.append("Drafts", "kept"));
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        Selection.Builder sources = Requests.select(getFolderId("Drafts"), UidSet.ofRange(1, 2));
+        assertThatThrownBy(() -> call(Requests.copy(sources, "Archive"))).hasMessageContaining("no longer exists");
+
+        var response = call(Requests.copy(sources.clone().setResumed(true), "Archive"));
+        call(Requests.addFlags(sources, "\\Deleted"));
+        call(Requests.expunge(sources));
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+
+        assertThat(response.getPlaced().getSourceUidsList()).containsExactly(2);
+        assertThat(listMessages()).containsExactly("Archive: kept", "Drafts: cancelled", "Junk: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laterPageOfACopyCopiesTheEmailOfACancelledCopy(int otherCopyCount) {
+        call(Requests.copy(selectAll("Junk"), "Drafts").setClientAddress(OTHER_CLIENT));
+        for (int index = 0; index < otherCopyCount; index++) {
+            call(Requests.copy(selectAll("Junk"), "Sent"));
+        }
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+
+        call(Requests.copy(Requests.select(getFolderId("Drafts"), UidSet.of(1)).setResumed(true), "Archive"));
+        List.of("Junk", "Sent").forEach(this::emptyFolder);
+
+        assertThat(listMessages()).containsExactly("Archive: invoice");
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
     }
 
     private void purgeFolder(String name) {
