@@ -23,6 +23,9 @@ final class CopyGroup {
     /** Those of these copies that a verb has removed live. */
     final Set<MessageId> removedCopyIds = new HashSet<>(0);
 
+    /** The messages that a cancelled verb has named. */
+    final Set<MessageId> idsOfCancelledVerbs = new HashSet<>(0);
+
     CopyGroup(MessageId originalId) {
         messageIds.add(originalId);
     }

@@ -87,13 +87,18 @@ public final class PendingReturns {
     }
 
     /** Notes a cancelled verb. Its copies inherit their sources' entries, because rule 2 can reinstate them. */
-    void skipVerb(long position, Verb verb) {
+    void skipVerb(long position, Verb verb, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
         loadRecordedEntries(verb);
         for (int index = 0; index < verb.getMessagesCount() && (verb.hasCopy() || verb.hasAppend()); index++) {
-            PendingReturn source =
-                    entries.get(new MessageId(verb.getMessages(index).getMessageId()));
+            NamedMessage named = verb.getMessages(index);
+            MessageId sourceId = new MessageId(named.getMessageId());
+            PendingReturn source = entries.get(sourceId);
             if (source != null) {
-                putCopy(position, index, verb, source);
+                PendingReturn copy = named.getForwarded() && source.getFolder().isEmpty()
+                        ? applyTransfer(named, verb.getCopy().getDestination(), findMessage, lastUndo)
+                        : source;
+                putCopy(position, index, verb, copy);
+                entries.put(sourceId, source);
             }
         }
     }
@@ -133,6 +138,11 @@ public final class PendingReturns {
                             .setGroupId(groupId)
                             .build());
         }
+    }
+
+    /** Gives message {@code id} the folder of {@code entry}, unless it has one. */
+    void addEntry(MessageId id, PendingReturn entry) {
+        entries.merge(id, entry, (old, _) -> old.getFolder().isEmpty() ? withFolder(old, entry.getFolder()) : old);
     }
 
     PendingReturn getEntry(MessageId id) {

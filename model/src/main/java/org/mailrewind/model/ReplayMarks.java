@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.PendingReturn;
 
 /**
  * The return folders (rule 4), surplus and spare messages (rule 1) and fallback messages (rule 2) of one timeline. The live timeline has none, so no
@@ -34,11 +37,19 @@ public final class ReplayMarks {
      */
     record Fallback(MessageId id, EmailId emailId, EmailId originalEmailId, String folder) {}
 
+    /**
+     * The pending return that a cancelled copy, or a copy of it, gets from a Cutover that lists it.
+     *
+     * @param cancellingUndo only earlier Cutovers count, because a replay can start after the Cutover of this undo
+     */
+    record CancelledCopy(PendingReturn entry, long cancellingUndo) {}
+
     /** The heap size of a pending return, in marks. */
     private static final int PENDING_RETURN_MARK_COUNT = 3;
 
     final Map<MessageId, String> returnFolders = new HashMap<>();
     final PendingReturns pendingReturns = new PendingReturns();
+    final Map<MessageId, CancelledCopy> cancelledCopiesById = new HashMap<>();
     private final Map<EmailId, List<Surplus>> surplusByEmail = new HashMap<>();
 
     /** The messages in a folder that their Deliver does not record, until a verb names them or they exist live after a Cutover. */
@@ -53,12 +64,13 @@ public final class ReplayMarks {
     /** By {@link Fallback#originalEmailId}. */
     private final Map<EmailId, Set<MessageId>> fallbackIdsByEmail = new HashMap<>();
 
-    /** Returns whether the message has a return folder, or is surplus, spare, a fallback or in a {@link CopyGroup}. */
+    /** Returns whether the message has a return folder, or is surplus, spare, a fallback, a cancelled copy or in a {@link CopyGroup}. */
     public boolean isMarked(MessageId id) {
         return (!returnFolders.isEmpty() && returnFolders.containsKey(id))
                 || isSurplus(id)
                 || isSpare(id)
                 || findCopyGroup(id) != null
+                || (!cancelledCopiesById.isEmpty() && cancelledCopiesById.containsKey(id))
                 || (!fallbacksById.isEmpty() && fallbacksById.containsKey(id));
     }
 
@@ -85,6 +97,24 @@ public final class ReplayMarks {
         return returnFolders.isEmpty()
                 ? List.of()
                 : returnFolders.keySet().stream().map(MessageId::value).sorted().toList();
+    }
+
+    /** Adds the return folder of each message of {@link #listReturnFolderMessageIds} to {@code diff}. */
+    public void addReturnFolders(MailboxDiff.Builder diff) {
+        Map<String, Integer> indexesByFolder = new LinkedHashMap<>();
+        for (long id : listReturnFolderMessageIds()) {
+            diff.addReturnFolderIndexes(
+                    indexesByFolder.computeIfAbsent(returnFolders.get(new MessageId(id)), _ -> indexesByFolder.size()));
+        }
+        diff.addAllReturnFolders(indexesByFolder.keySet());
+    }
+
+    /** Gives message {@code id}, which the Cutover of {@code undo} lists, the entry of its {@link CancelledCopy}, if any. */
+    void addPendingReturnOfCancelledCopy(MessageId id, long undo) {
+        CancelledCopy copy = cancelledCopiesById.get(id);
+        if (copy != null && undo < copy.cancellingUndo()) {
+            pendingReturns.addEntry(id, copy.entry());
+        }
     }
 
     public boolean hasPendingReturn(long messageId) {
@@ -271,6 +301,7 @@ public final class ReplayMarks {
         CopyGroup group = findCopyGroup(id);
         if (group != null) {
             group.returnFoldersByDeletedCopy.remove(id);
+            group.idsOfCancelledVerbs.add(id);
         }
     }
 

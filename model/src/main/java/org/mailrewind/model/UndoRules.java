@@ -154,7 +154,7 @@ public class UndoRules {
     }
 
     /** A replacing write counts as adding each flag that it lists. */
-    static boolean addsAny(SetFlags setFlags, int systemBits) {
+    public static boolean addsAny(SetFlags setFlags, int systemBits) {
         return setFlags.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
                 && Flags.hasAny(setFlags.getFlags(), systemBits);
     }

@@ -20,6 +20,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecordOrBuilder;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.RenameFolder;
@@ -137,9 +138,10 @@ public final class VerbApplier {
     }
 
     /** Rule 2: notes a verb that a repair cancels. Whoever deletes the source of a cancelled copy may rely on that copy. */
-    public void skipCancelled(HistoryRecordOrBuilder record, RulesVersion rulesVersion) {
+    public void skipCancelled(HistoryRecordOrBuilder record, RulesVersion rulesVersion, long cancellingUndo) {
         Verb verb = record.getVerb();
-        marks.pendingReturns.skipVerb(record.getPosition(), verb);
+        marks.pendingReturns.skipVerb(
+                record.getPosition(), verb, this::findMessageWithoutReturnFolder, state.getLastUndo());
         for (int index = 0; index < verb.getMessagesCount(); index++) {
             NamedMessage named = verb.getMessages(index);
             marks.clearCopyDeletion(new MessageId(named.getMessageId()));
@@ -150,12 +152,37 @@ public final class VerbApplier {
                 String folder = verb.hasCopy()
                         ? verb.getCopy().getDestination()
                         : verb.getAppend().getFolder();
-                marks.addFallback(new ReplayMarks.Fallback(
+                ReplayMarks.Fallback fallback = new ReplayMarks.Fallback(
                         MessageId.of(record.getPosition(), index),
                         new EmailId(verb.hasCopy() ? named.getEmailId() : record.getPosition()),
                         new EmailId(named.getEmailId()),
-                        state.hasFolder(folder) ? folder : FolderNames.JUNK));
+                        state.hasFolder(folder) ? folder : FolderNames.JUNK);
+                marks.addFallback(fallback);
+                markCancelledCopy(fallback, named, cancellingUndo);
             }
+        }
+    }
+
+    /** Rule 2: records the return folder that {@code copy} would have got from its source {@code named}. */
+    private void markCancelledCopy(ReplayMarks.Fallback copy, NamedMessage named, long cancellingUndo) {
+        Message source = state.getMessage(new MessageId(named.getMessageId()));
+        inheritCancelledCopy(copy.id(), copy.emailId(), named);
+        if (source != null && protection.isDisplaced(source, named) && !FolderNames.isJunkOrTrash(source.folder())) {
+            PendingReturn entry = PendingReturn.newBuilder()
+                    .setEmailId(copy.emailId().value())
+                    .setGroupId(named.getEmailId())
+                    .setFolder(marks.returnFolders.getOrDefault(source.id(), source.folder()))
+                    .build();
+            marks.cancelledCopiesById.putIfAbsent(copy.id(), new ReplayMarks.CancelledCopy(entry, cancellingUndo));
+        }
+    }
+
+    private void inheritCancelledCopy(MessageId copyId, EmailId copyEmailId, NamedMessage source) {
+        ReplayMarks.CancelledCopy mark = marks.cancelledCopiesById.get(new MessageId(source.getMessageId()));
+        if (mark != null) {
+            PendingReturn entry =
+                    mark.entry().toBuilder().setEmailId(copyEmailId.value()).build();
+            marks.cancelledCopiesById.put(copyId, new ReplayMarks.CancelledCopy(entry, mark.cancellingUndo()));
         }
     }
 
@@ -365,7 +392,8 @@ public final class VerbApplier {
     }
 
     /** @param flags the message's flags after the verb, unless rule 6 skips it */
-    private Message addDeletedFlag(Message message, NamedMessage named, FlagSet flags) {
+    private Message addDeletedFlag(Message loaded, NamedMessage named, FlagSet flags) {
+        Message message = Flags.hasAny(loaded.flags(), Flags.DELETED) ? loaded : guardSource(loaded, named);
         if (!skipsDeletion(message, named)) {
             recordDeletion(message);
             return protection.replaceFlags(message, named, flags);
@@ -376,6 +404,20 @@ public final class VerbApplier {
                 ? flags
                 : Flags.withSystemBits(flags, flags.getSystem() & ~Flags.DELETED);
         return keepFromDeletion(protection.replaceFlags(message, named, keptFlags));
+    }
+
+    /** Rule 6: a forwarded deletion finds {@code message} unhandled if it has a pending return and no copy remains. */
+    private Message guardSource(Message message, NamedMessage named) {
+        return !named.getSkipped()
+                        && named.getLastInGroup()
+                        && !marks.pendingReturns
+                                .getEntry(message.id())
+                                .getFolder()
+                                .isEmpty()
+                        && InteractionFlags.isCopied(message, state.getLastUndo())
+                        && isLastInGroup(message, named)
+                ? InteractionFlags.remove(message, InteractionFlags.COPIED)
+                : message;
     }
 
     /** Rule 6. */
@@ -446,6 +488,7 @@ public final class VerbApplier {
     private Message useAsCopySource(Message loaded, NamedMessage named, Message copy) {
         Message source = protection.decideOpening(swapWithSpare(loaded, named, copy.folder()), named);
         Message result = protection.inheritFromSource(copy, source, clearRevertedForwarding(source, named));
+        inheritCancelledCopy(copy.id(), copy.emailId(), named);
         boolean joinsGroup = marks.findCopyGroup(source.id()) != null
                 && !DisposalFolders.contains(copy.folder(), version)
                 && (copy.emailId().equals(source.emailId()) || named.getBodyShown());
@@ -472,6 +515,7 @@ public final class VerbApplier {
             }
             boolean isDeletion = DisposalFolders.contains(destination, version);
             message = protection.decideOpening(swapWithSpare(message, named, destination), named);
+            message = isDeletion ? guardSource(message, named) : message;
             if (isDeletion && skipsDeletion(message, named)) {
                 marks.recordSkippedDeletion(message.withFolder(destination), named);
                 state.putMessage(keepFromDeletion(message));
@@ -496,7 +540,19 @@ public final class VerbApplier {
     }
 
     void expunge(Verb verb) {
-        removeMessages(verb, (message, _) -> rules.isExpunged(message.flags()));
+        removeMessages(verb, (message, _) -> rules.isExpunged(message.flags()) || releaseExpungedCopy(message));
+    }
+
+    /** Rule 7: passes the return folder of {@code copy}, which lacks \Deleted, to a remaining message. Returns false if it cannot. */
+    private boolean releaseExpungedCopy(Message copy) {
+        CopyGroup group = marks.findCopyGroup(copy.id());
+        if (group == null
+                || group.idsOfCancelledVerbs.contains(copy.id())
+                || !marks.returnFolders.containsKey(copy.id())) {
+            return false;
+        }
+        transferReturnFolder(copy);
+        return !marks.returnFolders.containsKey(copy.id());
     }
 
     void purge(Verb verb) {
@@ -554,11 +610,13 @@ public final class VerbApplier {
         if (hasPendingReturns) {
             marks.pendingReturns.recordCutover(cutover.getUndo());
             listedIds.forEach(id -> marks.addPendingReturn(marks.pendingReturns, id, state));
+            listedIds.forEach(id -> marks.addPendingReturnOfCancelledCopy(id, cutover.getUndo()));
         }
         boolean keepsReturnFolders = hasPendingReturns && isReverted.test(cutover.getUndo());
-        for (MessageId id : listedIds) {
+        for (int index = 0; index < listedIds.size(); index++) {
+            MessageId id = listedIds.get(index);
             if (!keepsReturnFolders
-                    && marks.returnFolders.containsKey(id)
+                    && hasListedReturnFolder(id, cutover.getDiff(), index)
                     && (hasPendingReturns
                             || !marks.isUpgraded(
                                     Objects.requireNonNull(state.getMessage(id)).emailId()))) {
@@ -571,6 +629,14 @@ public final class VerbApplier {
         if (cutover.getHasNotice()) {
             state.putMessage(createNotice(position));
         }
+    }
+
+    /** Returns whether message {@code id} has the return folder that {@code diff} lists at {@code index}. Before version 3, any counts. */
+    private boolean hasListedReturnFolder(MessageId id, MailboxDiff diff, int index) {
+        String folder = marks.returnFolders.get(id);
+        return folder != null
+                && (diff.getReturnFoldersCount() == 0
+                        || folder.equals(diff.getReturnFolders(diff.getReturnFolderIndexes(index))));
     }
 
     /** Gives a moved message the opening that {@code change} records, if it was opened on this timeline too. */
@@ -618,14 +684,19 @@ public final class VerbApplier {
     }
 
     private boolean hasOverridingPendingReturn(Message message, NamedMessage named) {
-        PendingReturn entry = marks.pendingReturns.getEntry(message.id());
         return named.getLastInGroup()
-                && PendingReturns.overridesRemoval(entry, message.folder())
-                && Stream.concat(
-                                named.getDeletedGroupMessageIdsList().stream().map(MessageId::new),
-                                marks.streamOtherKeptCopyIds(message.id()))
-                        .map(state::getMessage)
-                        .allMatch(other -> other == null || PendingReturns.isBeingDeleted(other, entry.getFolder()));
+                && PendingReturns.overridesRemoval(marks.pendingReturns.getEntry(message.id()), message.folder())
+                && isLastInGroup(message, named);
+    }
+
+    /** Returns whether {@code message}, which was the last of its group live, is the last on this timeline too. */
+    private boolean isLastInGroup(Message message, NamedMessage named) {
+        PendingReturn entry = marks.pendingReturns.getEntry(message.id());
+        return Stream.concat(
+                        named.getDeletedGroupMessageIdsList().stream().map(MessageId::new),
+                        marks.streamOtherKeptCopyIds(message.id()))
+                .map(state::getMessage)
+                .allMatch(other -> other == null || PendingReturns.isBeingDeleted(other, entry.getFolder()));
     }
 
     /** Does what the shard would have logged instead of the removal, had this timeline been live. */

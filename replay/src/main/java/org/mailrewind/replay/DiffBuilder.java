@@ -141,6 +141,9 @@ final class DiffBuilder {
             diff.setRulesVersion(rulesVersion.getStoredNumber())
                     .addAllReturnFolderMessageIds(marks.listReturnFolderMessageIds());
         }
+        if (rulesVersion.isAtLeast(RulesVersion.V3)) {
+            marks.addReturnFolders(diff);
+        }
     }
 
     /** Returns the kind of the message's change record, or null if it has none. */

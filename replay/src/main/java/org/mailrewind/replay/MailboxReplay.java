@@ -367,7 +367,7 @@ public final class MailboxReplay {
                     chooseRulesVersion(record, version),
                     chooseRulesVersion(record, RulesVersion.LATEST));
         } else {
-            applier.skipCancelled(record, version);
+            applier.skipCancelled(record, version, cancelling.undo());
         }
         if (isCancelledNow) {
             divergence.getTouchedMessages().forEach(message -> message.hasCancelledVerb = true);

@@ -104,7 +104,12 @@ final class FullReplay implements RuleListener {
                     .flatMap(named -> applier.getMarks().listCopyGroupIds(new MessageId(named.getMessageId())).stream())
                     .toList();
             if (isCancelled(repairs, record)) {
-                applier.skipCancelled(record, findRulesVersion(mailbox, position));
+                long cancellingUndo = repairs.stream()
+                        .filter(repair -> isCancelled(List.of(repair), record))
+                        .mapToLong(Repair::undo)
+                        .max()
+                        .orElseThrow();
+                applier.skipCancelled(record, findRulesVersion(mailbox, position), cancellingUndo);
                 inputs.skipCancelled(record);
                 continue;
             }

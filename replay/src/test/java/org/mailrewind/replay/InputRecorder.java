@@ -23,6 +23,7 @@ final class InputRecorder {
     /** Forgets the calls for a cancelled verb, which replay never skips. Its copies can become fallback messages. */
     void skipCancelled(HistoryRecord record) {
         cancelledPositions.add(record.getPosition());
+        messageIds.clear();
         folders.clear();
     }
 

@@ -106,6 +106,17 @@ final class ReturnFolders {
                 .toList();
     }
 
+    /** Returns the fields with which replay repeats {@link #guardMove} and {@link #guardDeletedFlag} for message {@code id}. */
+    NamedMessage describeGroup(MessageId id, PendingReturn row, Set<MessageId> selectedIds) {
+        if (streamRemainingMessages(row, selectedIds).findAny().isPresent()) {
+            return NamedMessage.getDefaultInstance();
+        }
+        return NamedMessage.newBuilder()
+                .setLastInGroup(true)
+                .addAllDeletedGroupMessageIds(listDeletedCopyIds(new Candidate(id, row, false), Set.of()))
+                .build();
+    }
+
     /** Returns the {@code group_messages} of message {@code messageId}, whose entry is {@code row}. */
     List<GroupMessage> listOtherMessages(PendingReturn row, MessageId messageId) {
         ReturnFolderTable table = new ReturnFolderTable(mailbox);
@@ -133,7 +144,7 @@ final class ReturnFolders {
                 && streamRemainingMessages(row, selectedIds).findAny().isEmpty();
     }
 
-    private static Set<MessageId> collectIds(List<Selected> selection) {
+    static Set<MessageId> collectIds(List<Selected> selection) {
         return selection.stream().map(selected -> selected.message().id()).collect(Collectors.toSet());
     }
 

@@ -7,9 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.PendingReturns;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
@@ -42,6 +46,9 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
     HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Map<MessageId, NamedMessage> groupFieldsById) {
         boolean hasPendingReturns = false;
         Set<MessageId> forwardedIds = new HashSet<>();
+        Set<MessageId> selectedIds = selection.stream().anyMatch(selected -> selected.redirect() != null)
+                ? ReturnFolders.collectIds(selection)
+                : Set.of();
         for (Selected selected : selection) {
             NamedMessage named = mailbox.nameMessage(selected.message());
             if (selected.redirect() != null) {
@@ -62,6 +69,12 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                         .build();
             }
             PendingReturn entry = findPendingReturn(selected.message().id());
+            if (entry != null && named.getForwarded() && isFlagOrMoveDeletion(verb)) {
+                named = named.toBuilder()
+                        .mergeFrom(new ReturnFolders(this)
+                                .describeGroup(selected.message().id(), entry, selectedIds))
+                        .build();
+            }
             if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {
                 // A forwarded transfer can give the message a return folder, on this timeline or on a later one.
                 entry = PendingReturn.newBuilder()
@@ -97,6 +110,12 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
             FollowUps.reportSkipped(shard, mailbox, record.getVerb(), selection);
         }
         return record;
+    }
+
+    private static boolean isFlagOrMoveDeletion(Verb.Builder verb) {
+        return verb.hasMove()
+                ? DisposalFolders.contains(verb.getMove().getDestination(), RulesVersion.V3)
+                : verb.hasSetFlags() && UndoRules.addsAny(verb.getSetFlags(), Flags.DELETED);
     }
 
     @Nullable

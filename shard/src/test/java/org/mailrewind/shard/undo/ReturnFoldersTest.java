@@ -571,8 +571,9 @@ class ReturnFoldersTest extends UndoFixture {
     }
 
     /** A removal records only 32 of its group's deleted messages. */
-    @Test
-    void redoRestoresOneMessageOfALargeGroup() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redoRestoresOneMessageOfALargeGroup(boolean isExpunged) {
         for (int index = 0; index < 35; index++) {
             call(Requests.copy(selectAll("Junk"), TRASH));
         }
@@ -581,12 +582,13 @@ class ReturnFoldersTest extends UndoFixture {
         runUndo(createFilterRepair("keep;"));
         runUndo(Repair.newBuilder().addRevertedUndos(1));
         call(Requests.addFlags(selectAll("Archive"), "\\Deleted"));
-        emptyFolder(TRASH);
+        call(Requests.addFlags(selectAll(TRASH), "\\Seen", "\\Deleted"));
+        call(isExpunged ? Requests.expunge(selectAll(TRASH)) : Requests.addFlags(selectAll(TRASH), "\\Flagged"));
         call(Requests.expunge(selectAll("Archive")));
 
         runUndo(createFilterRepair("keep;"));
 
-        assertThat(listMessages()).containsExactly("INBOX: invoice");
+        assertThat(listMessages()).hasSize(isExpunged ? 1 : 35).containsOnlyOnce("INBOX: invoice");
     }
 
     @Test
@@ -691,6 +693,112 @@ class ReturnFoldersTest extends UndoFixture {
         List.of("Junk", "Sent").forEach(this::emptyFolder);
 
         assertThat(listMessages()).containsExactly("Archive: invoice");
+        assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "copy of a copy", "earlier undo", "forwarded copy"})
+    void cancelledCopyKeepsItsPendingReturnIfItsSourceIsDeletedInInbox(String variant) {
+        if (variant.equals("copy of a copy")) {
+            call(Requests.copy(selectAll("Junk"), TRASH).setClientAddress(OTHER_CLIENT));
+            call(Requests.copy(selectAll(TRASH), "Archive"));
+            emptyFolder(TRASH);
+        } else if (!variant.equals("forwarded copy")) {
+            call(Requests.copy(selectAll("Junk"), "Archive").setClientAddress(OTHER_CLIENT));
+        }
+        if (variant.equals("earlier undo")) {
+            runUndo(Repair.newBuilder());
+        }
+        runUndo(createFilterRepair("keep;"));
+        if (variant.equals("forwarded copy")) {
+            call(Requests.copy(selectRetiredUid(), "Archive").setClientAddress(OTHER_CLIENT));
+        }
+        emptyFolder("INBOX");
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        assertThat(listMessages()).containsExactly("Archive: invoice");
+
+        emptyFolder("Archive");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutoverThatListedAnotherReturnFolderKeepsThatOfALaterRepair(boolean isRevert) {
+        if (isRevert) {
+            runUndo(createFilterRepair("keep;"));
+            call(Requests.move(selectRetiredUid(), "Archive"));
+            call(Requests.copy(selectRetiredUid(), TRASH));
+            runUndo(Repair.newBuilder().addRevertedUndos(1));
+            call(Requests.move(selectAll("Archive"), "Trash"));
+        } else {
+            call(Requests.move(selectAll("Junk"), "Archive"));
+            call(Requests.move(selectAll("Archive"), "Drafts").setClientAddress(OTHER_CLIENT));
+            call(Requests.move(selectAll("Drafts"), TRASH));
+            runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+        }
+        call(Requests.move(selectAll(TRASH), "Trash"));
+        emptyFolder("Trash");
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledOpeningProtectsTheSourceOfADeletedForwardedCopy(boolean usesMove) {
+        call(createOpening("Junk").setClientAddress(OTHER_CLIENT));
+        if (!usesMove) {
+            call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
+        }
+        runUndo(createFilterRepair("keep;"));
+        call(Requests.copy(selectRetiredUid(), TRASH));
+        emptyFolder(TRASH);
+        if (usesMove) {
+            call(Requests.move(selectRetiredUid(), "Trash"));
+            emptyFolder("Trash");
+        } else {
+            call(Requests.addFlags(selectRetiredUid(), "\\Deleted"));
+            call(Requests.expunge(selectRetiredUid()));
+        }
+        assertThat(listMessages()).isEmpty();
+
+        runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Junk," + TRASH, TRASH + ",Junk"})
+    void expungedCopyThatInheritedDeletedStaysRemovedBesideItsSource(String firstFolder, String secondFolder) {
+        call(Requests.addFlags(selectAll("Junk"), "\\Deleted"));
+        call(Requests.copy(selectAll("Junk"), TRASH));
+        call(Requests.expunge(selectAll(firstFolder)));
+        call(Requests.expunge(selectAll(secondFolder)));
+
+        runUndo(createFilterRepair("keep;"));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    /** A return folder is a name. Rule 9 creates it in replay, and a pending return uses INBOX instead. */
+    @ParameterizedTest
+    @CsvSource({"true,Bills", "false,INBOX"})
+    void mailReturnsAfterItsReturnFolderIsRenamed(boolean isRemovedBeforeUndo, String expectedFolder) {
+        call(Requests.createFolder("Bills"));
+        call(Requests.move(selectAll("Junk"), TRASH));
+        if (!isRemovedBeforeUndo) {
+            runUndo(createFilterRepair("require \"mailbox\"; fileinto :create \"Bills\";"));
+        }
+        call(Requests.renameFolder("Bills", "Paid"));
+
+        emptyFolder(TRASH);
+        if (isRemovedBeforeUndo) {
+            runUndo(createFilterRepair("require \"mailbox\"; fileinto :create \"Bills\";"));
+        }
+
+        assertThat(listMessages()).containsExactly(expectedFolder + ": invoice");
         assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
     }
 

@@ -137,6 +137,28 @@ public final class PendingReturns {
                 .toList();
     }
 
+    /** Records the forwarded messages of {@code entry} beside which no message of their group remains. */
+    void recordLastInGroups(Entry entry) {
+        List<MessageKey> keys = entry.messages().stream().map(Named::key).toList();
+        entry.messages().stream()
+                .filter(message -> message.forwardingVersion() >= 3)
+                .map(Named::key)
+                .filter(key -> groupIds.containsKey(key) && !hasRemainingMessage(listOthersInGroup(key, keys), key))
+                .forEach(key -> entry.lastInGroups().put(key, listDeletedInGroup(key, List.of())));
+    }
+
+    /** Gives the message of a cancelled copy what it would have inherited, and leaves {@code source} as it is. */
+    void skipCopy(Verb verb, Named source, MessageKey copyKey) {
+        boolean isTransferred = source.forwardingVersion() >= 3 && !returns.containsKey(source.key());
+        if (isTransferred) {
+            applyTransfer(source, ((Verb.Copy) verb).destination());
+        }
+        inheritReturn(source.key(), copyKey);
+        if (isTransferred) {
+            returns.remove(source.key());
+        }
+    }
+
     private boolean isNewDeletion(Verb verb, MessageKey key) {
         return switch (verb) {
             case Verb.Move(String destination) -> DISPOSAL_FOLDERS.contains(destination);
@@ -148,7 +170,7 @@ public final class PendingReturns {
         };
     }
 
-    void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
+    private void inheritReturn(MessageKey sourceKey, MessageKey copyKey) {
         groupIds.compute(copyKey, (_, _) -> groupIds.get(sourceKey));
         returns.compute(copyKey, (_, _) -> returns.get(sourceKey));
     }

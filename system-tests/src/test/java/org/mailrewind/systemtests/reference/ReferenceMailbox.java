@@ -210,6 +210,7 @@ public final class ReferenceMailbox {
         Entry entry = addEntry(client, 0, verb, messages);
         entry.skipped().addAll(skipped);
         entry.skipped().addAll(live.pendingReturns.listSkippedSources(messages, verb));
+        live.pendingReturns.recordLastInGroups(entry);
         return applyLive(entry);
     }
 
@@ -318,7 +319,7 @@ public final class ReferenceMailbox {
                 repair.undo(),
                 outcome.needsNotice(),
                 rulesVersion,
-                Set.copyOf(repaired.returnFolders.keySet()),
+                Map.copyOf(repaired.returnFolders),
                 outcome.changes().keySet().stream()
                         .filter(key -> outcome.changes().get(key).getKind().equals("moved")
                                 && repaired.isOpenedWhileDisplaced(key))
@@ -418,7 +419,13 @@ public final class ReferenceMailbox {
                 }
             }
             if (isCancelled(entry, repairs)) {
-                timeline.skipCancelled(entry, version);
+                long cancellingUndo = repairs.stream()
+                        .filter(applied -> isCancelled(entry, List.of(applied)))
+                        .findFirst()
+                        .orElseThrow()
+                        .repair()
+                        .undo();
+                timeline.skipCancelled(entry, version, cancellingUndo);
                 continue;
             }
             if (enforcesQuota && entry.verb() instanceof Verb.Copy) {

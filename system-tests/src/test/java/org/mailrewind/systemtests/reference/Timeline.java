@@ -31,6 +31,8 @@ final class Timeline {
     /** A missing message that a deletion on the email {@code originalEmailId} reinstates. */
     private record Fallback(long emailId, long originalEmailId, String folder) {}
 
+    private record CancelledCopy(long sourceEmailId, String returnFolder, long cancellingUndo) {}
+
     final Map<MessageKey, Placement> messages = new TreeMap<>();
     final Set<String> folders = new TreeSet<>(Set.of(INBOX, "Junk", "Trash", "Sent", "Drafts", "Archive"));
     final Map<MessageKey, Event> events = new HashMap<>();
@@ -96,6 +98,12 @@ final class Timeline {
     private final Map<Long, Map<String, Set<String>>> targetFlagsByEmail = new HashMap<>();
 
     private final Map<MessageKey, Fallback> fallbacks = new TreeMap<>();
+
+    /** The cancelled copies of displaced messages, and their copies. */
+    private final Map<MessageKey, CancelledCopy> cancelledCopies = new HashMap<>();
+
+    /** The messages that a cancelled verb has named since they joined their group. */
+    private final Set<MessageKey> groupMessagesOfCancelledVerbs = new HashSet<>();
 
     private final Set<MessageKey> surplusAbsentLive = new HashSet<>();
 
@@ -230,8 +238,8 @@ final class Timeline {
                 for (Named message : reinstateMissing(entry)) {
                     swapWithSpare(message, destination);
                     decideOpening(entry, message);
-                    boolean isSkipped =
-                            isDisposalFolder(destination, getVersion(message)) && skipDeletion(entry, message, skipped);
+                    boolean isSkipped = isDisposalFolder(destination, getVersion(message))
+                            && skipDeletion(entry, message, skipped, true);
                     if (!isSkipped && (isEnabled(Rule.RULE_4_MOVING) || !isDisplaced(message))) {
                         setReturnFolder(message.key(), message, destination);
                         moveMessage(message.key(), destination);
@@ -242,7 +250,10 @@ final class Timeline {
                 for (Named message : listExisting(entry)) {
                     decideOpening(entry, message);
                     boolean hasDeleted = getPlacement(message).flags().contains(DELETED);
-                    removeOrKeep(entry, message, hasDeleted || !isEnabled(Rule.RULE_7_EXPUNGING));
+                    removeOrKeep(
+                            entry,
+                            message,
+                            hasDeleted || !isEnabled(Rule.RULE_7_EXPUNGING) || releaseExpungedCopy(message.key()));
                 }
             }
             case Verb.Purge() -> {
@@ -300,12 +311,21 @@ final class Timeline {
         lastUndo = cutover.undo();
         Set<MessageKey> cleared = cutover.rulesVersion() >= 3 && revertedUndos.contains(lastUndo)
                 ? Set.of()
-                : cutover.returningMessages();
+                : cutover.returningMessages().keySet().stream()
+                        .filter(key -> cutover.rulesVersion() < 3
+                                || cutover.returningMessages().get(key).equals(returnFolders.get(key)))
+                        .collect(Collectors.toSet());
         if (cutover.rulesVersion() >= 3 && isEnabled(Rule.RETURN_AFTER_CUTOVER)) {
-            cutover.returningMessages().stream()
+            cutover.returningMessages().keySet().stream()
                     .sorted()
                     .filter(returnFolders::containsKey)
                     .forEach(this::addPendingReturn);
+            cancelledCopies.forEach((key, copy) -> {
+                if (cutover.returningMessages().containsKey(key) && lastUndo < copy.cancellingUndo()) {
+                    pendingReturns.groupIds.putIfAbsent(key, copy.sourceEmailId());
+                    pendingReturns.returns.putIfAbsent(key, new PendingReturns.Return(lastUndo, copy.returnFolder()));
+                }
+            });
         }
         List<MessageKey> openedAndMoved = cutover.openedMessages().stream()
                 .filter(key -> cutover.rulesVersion() >= 3 && openedWhileDisplaced.contains(key))
@@ -333,6 +353,7 @@ final class Timeline {
                 .values()
                 .retainAll(returnFolders.keySet().stream().map(originals::get).collect(Collectors.toSet()));
         deletedLastCopies.clear();
+        groupMessagesOfCancelledVerbs.retainAll(originals.keySet());
         skippedPlacements.clear();
         removedLastCopies.clear();
         fallbacks.keySet().retainAll(cutover.liveMessages());
@@ -362,17 +383,25 @@ final class Timeline {
         }
     }
 
-    /** Returns whether the pending return of {@code key} has overridden its removal by {@code entry}. */
-    private boolean applyPendingReturn(Entry entry, MessageKey key) {
-        if (!entry.lastInGroups().containsKey(key)
-                || pendingReturns.hasRemainingMessage(entry.lastInGroups().get(key), key)
-                || pendingReturns.hasRemainingMessage(
+    private boolean isLastInGroup(Entry entry, MessageKey key) {
+        return entry.lastInGroups().containsKey(key)
+                && !pendingReturns.hasRemainingMessage(entry.lastInGroups().get(key), key)
+                && !pendingReturns.hasRemainingMessage(
                         listGroup(key).stream()
                                 .filter(other -> !other.equals(key) && deletedLastCopies.containsKey(other))
                                 .toList(),
-                        key)
-                || !pendingReturns.mayReturn(key)
-                || !isEnabled(Rule.RETURN_IN_REPLAY)) {
+                        key);
+    }
+
+    private boolean isSourceWithoutCopy(Entry entry, MessageKey key) {
+        return pendingReturns.returns.containsKey(key)
+                && copiedWhileDisplaced.contains(key)
+                && isLastInGroup(entry, key);
+    }
+
+    /** Returns whether the pending return of {@code key} has overridden its removal by {@code entry}. */
+    private boolean applyPendingReturn(Entry entry, MessageKey key) {
+        if (!isLastInGroup(entry, key) || !pendingReturns.mayReturn(key) || !isEnabled(Rule.RETURN_IN_REPLAY)) {
             return false;
         }
         String folder = pendingReturns.returns.remove(key).folder();
@@ -398,14 +427,17 @@ final class Timeline {
     }
 
     /** Rule 2, for a verb that a repair cancels and whose position has rules version {@code version}. */
-    void skipCancelled(Entry entry, int version) {
+    void skipCancelled(Entry entry, int version, long cancellingUndo) {
         for (Named named : entry.messages()) {
             MessageKey copyKey =
                     new MessageKey(entry.position(), entry.messages().indexOf(named));
             if (entry.verb() instanceof Verb.Copy || entry.verb() instanceof Verb.Append) {
-                pendingReturns.inheritReturn(named.key(), copyKey);
+                pendingReturns.skipCopy(entry.verb(), named, copyKey);
             }
             deletedLastCopies.remove(named.key());
+            if (originals.containsKey(named.key())) {
+                groupMessagesOfCancelledVerbs.add(named.key());
+            }
             boolean marksCopy = (version >= 3 || upgradedEmails.contains(named.emailId()))
                     && isEnabled(Rule.RULE_2_CANCELLED_COPY_IS_FALLBACK);
             switch (entry.verb()) {
@@ -418,6 +450,14 @@ final class Timeline {
                     fallbacks.put(
                             copyKey, new Fallback(entry.position(), named.emailId(), getFolderOrJunk(append.folder())));
                 default -> {}
+            }
+            if (fallbacks.containsKey(copyKey)) {
+                cancelledCopies.compute(copyKey, (_, _) -> cancelledCopies.get(named.key()));
+                Placement source = getPlacement(named);
+                if (source != null && isDisplaced(named) && !DISPOSAL_FOLDERS.contains(source.folder())) {
+                    String folder = returnFolders.getOrDefault(named.key(), source.folder());
+                    cancelledCopies.putIfAbsent(copyKey, new CancelledCopy(named.emailId(), folder, cancellingUndo));
+                }
             }
         }
     }
@@ -548,7 +588,7 @@ final class Timeline {
             gainedSeen.add(key);
         }
         if (added.contains(DELETED)
-                && skipDeletion(entry, message, skipped)
+                && skipDeletion(entry, message, skipped, !before.flags().contains(DELETED))
                 && !before.flags().contains(DELETED)) {
             removeFlag(key, DELETED);
         }
@@ -645,6 +685,7 @@ final class Timeline {
     /** Rule 5, and the marks that rule 6 reads. */
     private void applyToCopySource(Entry entry, Named source, MessageKey copyKey) {
         Placement copy = messages.get(copyKey);
+        cancelledCopies.compute(copyKey, (_, _) -> cancelledCopies.get(source.key()));
         swapWithSpare(source, copy.folder());
         decideOpening(entry, source);
         if (gainedSeen.contains(source.key()) && copy.flags().contains(SEEN) && getVersion(source) >= 2) {
@@ -708,9 +749,12 @@ final class Timeline {
     }
 
     /** Rule 6. Returns whether the deletion skips {@code message}, and then also keeps it and adds it to {@code skipped}. */
-    private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped) {
+    private boolean skipDeletion(Entry entry, Named message, Set<MessageKey> skipped, boolean isNewDeletion) {
         Placement placement = getPlacement(message)
                 .withFolder(entry.verb() instanceof Verb.Move(String folder) ? folder : message.observedFolder());
+        if (isNewDeletion && !entry.skipped().contains(message.key()) && isSourceWithoutCopy(entry, message.key())) {
+            copiedWhileDisplaced.remove(message.key());
+        }
         boolean isSkipped = skipIfProtected(entry, message, skipped);
         if (!isSkipped) {
             deletedEmails.add(message.emailId());
@@ -728,6 +772,15 @@ final class Timeline {
         skipped.add(message.key());
         keepMessage(entry, message.key());
         return true;
+    }
+
+    /** Rule 7: returns whether another message has taken over the return folder of {@code copyKey}. */
+    private boolean releaseExpungedCopy(MessageKey copyKey) {
+        if (!returnFolders.containsKey(copyKey) || groupMessagesOfCancelledVerbs.contains(copyKey)) {
+            return false;
+        }
+        passProtectionToSource(copyKey);
+        return !returnFolders.containsKey(copyKey);
     }
 
     private void passProtectionToSource(MessageKey copyKey) {

@@ -76,7 +76,7 @@ public sealed interface Verb {
     /**
      * The end of an undo.
      *
-     * @param returningMessages those with a return folder on the repaired timeline
+     * @param returningMessages the return folders on the repaired timeline
      * @param openedMessages those that it moved and that were opened while displaced on the repaired timeline
      * @param liveMessages those that the live mailbox had afterwards
      * @param placedMessages those with a change record that does not remove them
@@ -85,7 +85,7 @@ public sealed interface Verb {
             long undo,
             boolean hasNotice,
             int rulesVersion,
-            Set<MessageKey> returningMessages,
+            Map<MessageKey, String> returningMessages,
             Set<MessageKey> openedMessages,
             Set<MessageKey> liveMessages,
             Map<MessageKey, Placement> placedMessages)
