@@ -10,8 +10,7 @@
 
 **Cost.** Unopened mail that its user moved from INBOX to another folder can take over a copy's pending return, and then returns once.
 
-**Not covered,** by reading the code. If the user deletes the original in INBOX, it has no pending return to pass on. A copy from before the cutover that a
-later undo cancels and reinstates then has none either.
+An original that is deleted in INBOX has no pending return to pass on. That case has [its own fix](bug-group-1-2-3-protection-across-undos.md).
 
 **Tests.** Four new cases of `ReturnFoldersTest` failed without the fixes. `reinstated_copy_loses_return_folder`, `abandoned_group_row_suppresses_return`,
 `retired_uid_shadows_live_uid` and `skipped_stale_deletion_clears_seen` in `bug-tests/undo` exit with 0. The model of `UndoPropertyTest` has the same changes, by the same author.
