@@ -18,3 +18,8 @@ The fixes are under rules version 3 and feature level 3.
 cancelled verb has named still goes to its return folder beside its source.
 
 **Tests.** Ten new cases of `ReturnFoldersTest` failed without the fixes. The model of `UndoPropertyTest` has the same changes, by the same author.
+`revert_ends_return_folder_of_stale_copy`, `copy_of_deleted_message_returns_beside_source` and `cancelled_opening_loses_source_of_stale_copy` in `bug-tests/undo` exit
+with 0. The rest of model-2 has no script.
+
+`redoRestoresOneMessageOfALargeGroup` passed without the guard for groups above 32, because rule 6 then deleted the expunged copy. Its new case leaves that copy
+unexpunged, and fails without the guard.
