@@ -121,6 +121,7 @@ final class MailTransaction implements AutoCloseable {
         // Without SIZE, asking for one byte refuses only a full mailbox.
         return CheckRecipient.newBuilder()
                 .setSizeBytes(Math.max(1, declaredSizeBytes))
+                .setSender(getSender())
                 .setDeferralKey(RecipientDeferrals.computeKey(getSender(), declaredSizeBytes, envelopeAddress));
     }
 

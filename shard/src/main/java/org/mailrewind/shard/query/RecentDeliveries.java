@@ -1,6 +1,5 @@
 package org.mailrewind.shard.query;
 
-import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.Deliver;
@@ -55,14 +54,11 @@ final class RecentDeliveries {
         return false;
     }
 
+    /** Ignores the recipient, because a delivery to several names of one mailbox logs only the first. */
     private static boolean matchesCheck(Deliver deliver, CheckRecipient check) {
         // size_bytes is 1 for a transaction without SIZE.
         long declaredSizeBytes = check.getSizeBytes() == 1 ? 0 : check.getSizeBytes();
         return (declaredSizeBytes == 0 || Math.abs(deliver.getSizeBytes() - declaredSizeBytes) <= SIZE_TOLERANCE_BYTES)
-                && check.getDeferralKey()
-                        .equals(RecipientDeferrals.computeKey(
-                                deliver.getEnvelope().getSender(),
-                                declaredSizeBytes,
-                                deliver.getEnvelope().getRecipient()));
+                && check.getSender().equals(deliver.getEnvelope().getSender());
     }
 }

@@ -193,7 +193,8 @@ class DeliveryTest extends ShardFixture {
         MailboxRequest request = Requests.start()
                 .setCheckRecipient(CheckRecipient.newBuilder()
                         .setSizeBytes(Math.max(1, declaredSizeBytes))
-                        .setDeferralKey(RecipientDeferrals.computeKey(sender, declaredSizeBytes, Requests.ADDRESS)))
+                        .setSender(sender)
+                        .setDeferralKey(RecipientDeferrals.computeKey(sender, declaredSizeBytes, "alias@example.org")))
                 .build();
         shard.readMailbox(mailbox -> MailboxQueries.answer(mailbox.getShard(), mailbox.getId(), request));
     }
