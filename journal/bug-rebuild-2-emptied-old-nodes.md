@@ -25,3 +25,14 @@ Their fences need its report, so a leader now answers the probe of a voter with 
 `leaderWithoutAQuorumDoesNotReportToAnEmptiedVoter` and `emptied_old_nodes_follow_paused_leader.py` failed without that, and pass.
 The script's first three versions passed without a fix. It failed once the pause was shorter than SOFAJRaft's own timeout of about 5 s,
 so on a slow machine it shows nothing. A paused leader that runs 0.2.0 itself makes no such check.
+
+**Open: the remaining replica runs 0.2.0.** In four further scenarios of that script, the shard serves without 5 acknowledged emails.
+The controls, in which all three replicas run this release, pass.
+
+| Scenario | Remaining replica | Emptied nodes | What a fix needs |
+| --- | --- | --- | --- |
+| `old-leader`, `old-replica` | 0.2.0, paused or restarted | 0.2.0 | A change to 0.2.0: no replica of the group runs this release. |
+| `old-leader-only`, `old-replica-only` | 0.2.0, paused or restarted | this release | The fence must take an earlier release's log as evidence of committed commands. Not attempted. |
+
+The second row was meant to be the control, and failed. By reading, `RecoveryFence.listEmptiedQuorum` counts emptied voters only if a report names a committed entry,
+and 0.2.0 reports none.

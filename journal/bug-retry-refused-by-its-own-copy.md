@@ -9,6 +9,9 @@
 - **Cost:** a refused `RCPT` reads up to 1,000 history records. Another email of that sender and size gets its 452 after the data, which in an SMTP
   transaction with several recipients costs one retry.
 - **Extended (quota-1):** the search now covers the 7 days in which a repeat is recognized. After 10,000 records it accepts the recipient, so such a busy full
-  mailbox refuses only after the data. The test below and `fullMailboxAcceptsTheRecipientOfARepeatAfterManyVerbs` failed without that; no script covers it.
+  mailbox refuses only after the data. The test below and `fullMailboxAcceptsTheRecipientOfARepeatAfterManyVerbs` failed without that.
+  The script's scenario `late`, a repeat after 3 days, passes; it was not run without the fix.
 - **Left:** a retry whose delivery a shorter retention window has dropped, one to a mailbox that has come to exceed its quota, and one below feature level 3 still get 452.
+  The scenario `exceeded` shows the second over SMTP and LMTP by lowering the quota, and its control passes. `RecentDeliveries.mayBeRepeat` skips the search
+  for a mailbox above its quota. A fix must search there too, which moves more refusals after the data. It was not attempted.
 - **Test:** `DeliveryTest.fullMailboxAcceptsTheRecipientOfAPossibleRepeat` failed without the fix. `retry_is_refused_by_its_own_copy.py` exited with 1, and now with 0.
