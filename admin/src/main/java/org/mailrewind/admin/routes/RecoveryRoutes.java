@@ -244,7 +244,9 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         && !replica.report().getIncomplete()
                         && replica.report().getLastLogIndex() > 0)
                 .count();
+        // A conflict proves that another history had a leader, which may have acknowledged entries without a majority.
         return 2 * intactCount > replicas.size() + missingCount
+                && replicas.stream().noneMatch(replica -> replica.report().getConflicting())
                 && replicas.stream().allMatch(replica -> includesLog(survivor, replica));
     }
 

@@ -35,6 +35,22 @@ class RecoveryRoutesTest {
                 .isEqualTo(!restored);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false, 1", "true, true, 1", "false, true, 1", "false, true, 0", "true, false, 0"})
+    void anyConflictingReplicaMakesTheRecoveryLossy(
+            boolean isSurvivorConflicting, boolean isOtherConflicting, int missingCount) {
+        ClusterSurvey.Replica intact = createReplica(2, 10, 10);
+        ReplicaReport.Builder report = intact.report().toBuilder();
+        ClusterSurvey.Replica survivor = new ClusterSurvey.Replica(
+                intact.node(), report.setConflicting(isSurvivorConflicting).build());
+        ClusterSurvey.Replica other = new ClusterSurvey.Replica(
+                intact.node(), report.setConflicting(isOtherConflicting).build());
+        List<ClusterSurvey.Replica> replicas = List.of(survivor, other, intact).subList(0, 3 - missingCount);
+
+        assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(replicas, missingCount, survivor))
+                .isEqualTo(!isSurvivorConflicting && !isOtherConflicting);
+    }
+
     @Test
     void shardSurvivorOfAnEarlierReleaseIsRefused() {
         NodeReport.Builder report = NodeReport.newBuilder();
