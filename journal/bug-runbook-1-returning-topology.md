@@ -13,8 +13,8 @@ the time follows it. Offers carry the epoch, so nodes whose old coordinator has 
 Raising the epoch alone would strand a shard that had moved and was not recovered, or delete most of its replicas. A returning node therefore keeps
 its topology, and sends it to the coordinator, until each later placement in it is merged or that shard has had a leader under the new topology.
 
-**What remains.** If a shard is recovered from a replica that had been moved away, and the coordinator is not recovered but returns, its topology wins.
-This comes from reading the code. No fix was tried.
+**What it left.** If a shard is recovered from a replica that had been moved away, and the coordinator is not recovered but returns, its topology wins.
+That is [topology-1](bug-topology-1-returning-coordinator.md).
 
 **Tests.** `CoordinatorTest.recoveredCoordinatorOutranksALostTopologyAndKeepsItsMoves` failed without the fix, and `TopologyStoreTest` covers the merge.
 Both scenarios of `returning_topology_hides_recovered_shard.py` pass.

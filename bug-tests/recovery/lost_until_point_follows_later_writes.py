@@ -16,7 +16,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, SetupError, run_main
+from cluster_harness import Cluster, SetupError, run_main, wait_until
 from repeated_commit_cancels_later_writes import ADDRESS, list_subjects
 from undo_recovery_support import recover_group, restart_without_quorum, run_with_script
 
@@ -49,8 +49,12 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             if not arguments.control:
                 cluster.kill_nodes(1, 3)
                 cluster.start_node(3)
+                # Without the coordinator, a shard is recovered only if a second node confirms its placement.
+                cluster.start_node(2)
                 cluster.wait_until_leaderless(3)
+                wait_until(lambda: "storage2 cannot serve" in cluster.describe_status(3), 60, "the conflict of storage2")
                 recover_group(cluster, str(shard), 3)
+                cluster.kill_nodes(2)
                 cluster.start_node(1)
                 cluster.wait_until_leaderless(1)
             recover_group(cluster, "coordinator", 1)

@@ -15,7 +15,7 @@ import time
 sys.dont_write_bytecode = True
 from cluster_harness import Cluster, SetupError, log_progress, run_main, wait_until
 from repeated_commit_cancels_later_writes import list_subjects
-from undo_recovery_support import list_undo_states, recover_group
+from undo_recovery_support import list_undo_states
 from wrong_clocks_stamp_mail import create_wrong_clock_environment
 
 ADDRESSES = [f"user{index}@example.org" for index in range(8)]
@@ -38,8 +38,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(1, 2)
         cluster.start_node(3, environment=None if arguments.control else create_wrong_clock_environment() | {"FAKETIME": "-10m"})
         cluster.wait_until_leaderless(3)
-        recover_group(cluster, "0", 3)
-        recover_group(cluster, "coordinator", 3)
+        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", "0", "--group", "coordinator")
         cluster.deliver_email(address, "after-recovery")
         with cluster.open_session(address) as session:
             if session.append("Sent", None, None, b"Subject: appended\r\n\r\nBody.\r\n")[0] != "OK":

@@ -252,6 +252,10 @@ public final class ShardHost implements AutoCloseable {
     /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
     public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
         stopReplica(shard);
+        if (leaderGaps.isEmpty()
+                && RaftGroup.getRecoveryEpoch(raftNode.getLastLogTerm(ShardReplica.getGroupId(shard))) == 0) {
+            return;
+        }
         try (ShardReplica replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {
             replica.keepUnsharedMail(leaderGaps);
         }

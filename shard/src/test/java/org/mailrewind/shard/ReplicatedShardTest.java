@@ -228,6 +228,25 @@ class ReplicatedShardTest {
         assertThat(node.directory().resolve("kept")).isDirectoryRecursivelyContaining("glob:**/cur/*");
     }
 
+    @Test
+    void movedSurvivorKeepsItsMailIfTheLeaderHasNoGap() throws Exception {
+        Node survivor = nodes.getFirst();
+        waitUntilServing(survivor);
+        for (Node node : nodes) {
+            long stateIndex = getGroup(node, 0).getStateIndex();
+            waitUntil(() -> getGroup(survivor, 0).getStateIndex() >= stateIndex);
+        }
+        nodes.stream().skip(1).forEach(node -> node.host().stopReplica(0));
+        waitUntil(() -> !getGroup(survivor, 0).isLeader());
+        getGroup(survivor, 0).forceRecover().join();
+        waitUntil(() ->
+                RaftGroup.getRecoveryEpoch(getGroup(survivor, 0).getStatus().lastLogTerm()) > 0);
+
+        survivor.host().keepUnsharedMail(0, List.of());
+
+        assertThat(survivor.directory().resolve("kept")).isDirectoryRecursivelyContaining("glob:**/cur/*");
+    }
+
     /** The checkpoint shares the emptied segment, so it does not open. */
     @ParameterizedTest(name = "the database opens: {0}")
     @ValueSource(booleans = {false, true})

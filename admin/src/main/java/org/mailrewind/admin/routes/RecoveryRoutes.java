@@ -160,6 +160,11 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
         List<Recovery> recoveries = groups.stream()
                 .map(group -> planRecovery(survey, group, fields.findText("from")))
                 .toList();
+        if (!groups.contains(Topologies.COORDINATOR_GROUP)) {
+            recoveries.stream()
+                    .filter(Recovery::leaderless)
+                    .forEach(recovery -> checkPlacementCurrent(survey, recovery.group()));
+        }
         boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
         if (apply) {
             recoveries.stream()
@@ -172,6 +177,37 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                 .put("applied", apply)
                 .put("risk", backend.hasReachedLevel3() ? RISK : RISK + UPGRADE_RISK)
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
+    }
+
+    /**
+     * Unreachable nodes may have moved {@code shard} off the survivor. Unless the coordinator is recovered too, their topology
+     * wins when they return, and the survivor's replica is deleted.
+     */
+    static void checkPlacementCurrent(ClusterSurvey survey, int shard) {
+        if (survey.findLeader(Topologies.COORDINATOR_GROUP).isEmpty()
+                && !hasMajorityWithData(survey, Topologies.COORDINATOR_GROUP)
+                && !hasMajorityWithData(survey, shard)) {
+            String prerequisite = survey.listReplicas(Topologies.COORDINATOR_GROUP)
+                            .isEmpty()
+                    ? ". First start one of " + String.join(", ", survey.listMissingNodes(Topologies.COORDINATOR_GROUP))
+                            + ", with an empty data directory if all their disks are lost"
+                    : "";
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "unreachable nodes may have moved " + Topologies.describeGroup(shard)
+                            + ", and their return would discard its recovered replica. Nothing was changed; start a majority"
+                            + " of the coordinator's nodes, or add `--group coordinator`" + prerequisite);
+        }
+    }
+
+    private static boolean hasMajorityWithData(ClusterSurvey survey, int group) {
+        List<ClusterSurvey.Replica> replicas = survey.listReplicas(group);
+        long nonEmptyCount = replicas.stream()
+                .map(ClusterSurvey.Replica::report)
+                .filter(report -> report.getLastLogIndex() > 0 || report.getStateIndex() > 0)
+                .count();
+        return 2 * nonEmptyCount
+                > replicas.size() + survey.listMissingNodes(group).size();
     }
 
     /** A shard leader of an earlier release serves without a gap. */

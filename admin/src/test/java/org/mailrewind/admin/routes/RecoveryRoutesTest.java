@@ -4,13 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.coordinator.node.NodeMethods;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
+import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
+import org.mailrewind.coordinator.proto.StatusResponse;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.rpc.InMemoryNetwork;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
 
 class RecoveryRoutesTest {
     private static ClusterSurvey.Replica createReplica(long lastTerm, long lastIndex, long stateIndex) {
@@ -49,6 +60,44 @@ class RecoveryRoutesTest {
 
         assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(replicas, missingCount, survivor))
                 .isEqualTo(!isSurvivorConflicting && !isOtherConflicting);
+    }
+
+    /** Each of {@code lastLogIndexes} describes one reachable node of three, which has the coordinator and shard 0. */
+    private static ClusterSurvey createSurvey(boolean hasCoordinatorLeader, long... lastLogIndexes) {
+        Topology topology = InitialTopology.create(
+                Stream.of(1, 2, 3)
+                        .map(number -> NodeDescription.newBuilder()
+                                .setName("storage" + number)
+                                .setRpcAddress("host:" + number)
+                                .build())
+                        .toList(),
+                1);
+        InMemoryNetwork network = new InMemoryNetwork();
+        for (int index = 0; index < lastLogIndexes.length; index++) {
+            NodeReport.Builder report = NodeReport.newBuilder();
+            report.addReplicasBuilder().setGroup(0).setLastLogIndex(lastLogIndexes[index]);
+            report.addReplicasBuilder()
+                    .setGroup(Topologies.COORDINATOR_GROUP)
+                    .setLastLogIndex(lastLogIndexes[index])
+                    .setLeader(hasCoordinatorLeader && index == 0);
+            StatusResponse response =
+                    StatusResponse.newBuilder().setReport(report).build();
+            network.newServer(Topologies.getAddress(topology.getNodes(index)))
+                    .register(NodeMethods.GET_STATUS, _ -> CompletableFuture.completedFuture(response));
+        }
+        try (RpcClient rpc = network.newClient(NodeAddress.parse("host:1"))) {
+            return ClusterSurvey.take(rpc, topology, System::currentTimeMillis);
+        }
+    }
+
+    @Test
+    void shardThatMayHaveMovedIsRefusedWithoutTheCoordinator() {
+        RecoveryRoutes.checkPlacementCurrent(createSurvey(true, 10), 0);
+        RecoveryRoutes.checkPlacementCurrent(createSurvey(false, 10, 10), 0);
+        for (ClusterSurvey survey : List.of(createSurvey(false, 10), createSurvey(false, 10, 0))) {
+            assertThatThrownBy(() -> RecoveryRoutes.checkPlacementCurrent(survey, 0))
+                    .hasMessageContaining("--group coordinator");
+        }
     }
 
     @Test

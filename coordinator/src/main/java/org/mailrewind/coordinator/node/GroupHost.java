@@ -79,10 +79,7 @@ final class GroupHost implements ShardReplicas {
             stopCoordinator();
             raft.deleteGroup(COORDINATOR_GROUP_ID);
         } else {
-            List<Gap> gaps = fetchGaps(group);
-            if (!gaps.isEmpty()) {
-                shards.keepUnsharedMail(group, gaps);
-            }
+            shards.keepUnsharedMail(group, fetchGaps(group));
             shards.delete(group);
         }
     }

@@ -24,7 +24,7 @@ public interface ShardReplicas {
     /** Precedes the discard that {@code request} asks for. Any thread may call, and it does not block. */
     default void prepareDiscard(DiscardHistoryRequest request) {}
 
-    /** Precedes the deletion of a replica whose shard has had recoveries, which may have lost some of its mail. */
+    /** Precedes the deletion of a replica. The leader may lack some of its mail if either history has had a recovery. */
     default void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {}
 
     /** Stops a replica if it runs, and deletes its data. */

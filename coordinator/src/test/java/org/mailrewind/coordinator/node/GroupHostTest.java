@@ -41,7 +41,14 @@ class GroupHostTest implements ShardReplicas {
                 .addGaps(Gap.newBuilder().setTerm(7))
                 .build()));
 
-        assertThat(calls).containsExactly("keep 7", "delete");
+        assertThat(calls).containsExactly("keep [7]", "delete");
+    }
+
+    @Test
+    void mailIsKeptBeforeTheDeletionIfTheLeaderHasNoGap() throws IOException {
+        deleteReplica(CompletableFuture.completedFuture(ControlResponse.getDefaultInstance()));
+
+        assertThat(calls).containsExactly("keep []", "delete");
     }
 
     @Test
@@ -75,7 +82,7 @@ class GroupHostTest implements ShardReplicas {
 
     @Override
     public void keepUnsharedMail(int shard, List<Gap> leaderGaps) {
-        calls.add("keep " + leaderGaps.getFirst().getTerm());
+        calls.add("keep " + leaderGaps.stream().map(Gap::getTerm).toList());
     }
 
     @Override

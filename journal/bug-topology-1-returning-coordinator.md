@@ -1,0 +1,23 @@
+# A returning coordinator deleted a recovered shard (topology-1)
+
+**Found by** reading the code after the fix of runbook-1.
+
+**How it showed.** A node was down while its replica was rebuilt elsewhere. Later it ran alone, and `cluster force-recover --group 0` recovered
+only the shard. When the other nodes returned, the five emails acknowledged since were on no node, and the cluster was healthy.
+
+**Cause.** The returning coordinator's topology did not list the survivor, so it deleted its replica. It wrote no files, because it looked for
+unshared mail only if the shard's *leader* had had a recovery.
+
+**Fix.** The command refuses a shard without the coordinator unless the coordinator has a leader, or one of the two groups has a reachable
+majority with data. With the coordinator, the recovered topology wins. A manual run showed that the coordinator can be recovered from an emptied node
+if all its disks are lost. A replica whose own log has a recovery now also writes its mail to files before it is deleted.
+
+Moving the shard back to the survivor was not built: a survivor that the operator had abandoned would displace the history that has served since.
+
+**Limits.** The majority that answers can itself be outdated, if two of its nodes were replaced. Below feature level 3, a recovered coordinator's
+topology does not win. By reading, the mail is then in `shards/kept/`.
+
+**Tests.** `returning_coordinator_deletes_recovered_shard.py` failed before the fix and passes.
+`RecoveryRoutesTest.shardThatMayHaveMovedIsRefusedWithoutTheCoordinator` and `GroupHostTest.mailIsKeptBeforeTheDeletionIfTheLeaderHasNoGap` fail
+without it. Two scripts used the refused order as their setup, and keep their checks: `slow_clock_extends_adopted_commit.py` now recovers both groups in
+one command, and `lost_until_point_follows_later_writes.py` starts a second node for its second recovery.
