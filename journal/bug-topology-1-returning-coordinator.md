@@ -1,6 +1,6 @@
 # A returning coordinator deleted a recovered shard (topology-1)
 
-**Found by** reading the code after the fix of runbook-1.
+**Found by** reading the code after the fix of runbook-1, and as placement-1 by an independent tester (a model), area placement.
 
 **How it showed.** A node was down while its replica was rebuilt elsewhere. Later it ran alone, and `cluster force-recover --group 0` recovered
 only the shard. When the other nodes returned, the five emails acknowledged since were on no node, and the cluster was healthy.

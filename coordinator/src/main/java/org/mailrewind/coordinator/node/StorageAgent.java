@@ -451,7 +451,7 @@ public final class StorageAgent implements AutoCloseable {
 
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {
         discovery.recordOffer(request);
-        discovery.fetchIfRecovered(request, topologyStore);
+        discovery.fetchOfferedTopology(request, topologyStore);
         TopologyResponse.Builder response = discovery.describeConfiguration();
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {

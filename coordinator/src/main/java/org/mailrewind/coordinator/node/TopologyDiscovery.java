@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
-import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Topology;
@@ -156,10 +155,10 @@ final class TopologyDiscovery {
         }
     }
 
-    /** Fetches an offered topology of a later recovery, which a coordinator of the lost history never sends. Does not block. */
-    void fetchIfRecovered(TopologyRequest offer, TopologyStore store) {
+    /** Fetches a newer offered topology, which no node that this one knows may have. Does not block. */
+    void fetchOfferedTopology(TopologyRequest offer, TopologyStore store) {
         long epoch = store.get().getEpoch();
-        if (epoch != 0 && LostPlacements.getGeneration(offer.getOfferedEpoch()) > LostPlacements.getGeneration(epoch)) {
+        if (epoch != 0 && offer.getOfferedEpoch() > epoch) {
             request(rpc, NodeAddress.parse(offer.getOfferingNode()), epoch)
                     .thenAcceptAsync(
                             response -> response.ifPresent(answer -> store.adopt(answer.getTopology())),

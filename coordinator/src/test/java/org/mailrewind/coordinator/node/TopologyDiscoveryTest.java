@@ -122,6 +122,29 @@ class TopologyDiscoveryTest {
     }
 
     @Test
+    void outdatedNodeFetchesTheTopologyThatAnUnknownMemberOffers() throws Exception {
+        NodeAddress member = new NodeAddress("node", 4);
+        TopologyResponse response =
+                TopologyResponse.newBuilder().setTopology(createTopology(9)).build();
+        network.newServer(member).register(NodeMethods.GET_TOPOLOGY, _ -> completedFuture(response));
+        CompletableFuture<Topology> adopted = new CompletableFuture<>();
+        TopologyStore store = new TopologyStore(directory, NODES.getFirst().rpcAddress(), topology -> {
+            if (topology.getEpoch() > 2) {
+                adopted.complete(topology);
+            }
+        });
+        store.adopt(createTopology(2));
+        TopologyRequest offer = TopologyRequest.newBuilder()
+                .setOfferingNode(member.toString())
+                .setOfferedEpoch(9)
+                .build();
+
+        createDiscovery(4).fetchOfferedTopology(offer, store);
+
+        assertThat(adopted.get(20, TimeUnit.SECONDS)).isEqualTo(createTopology(9));
+    }
+
+    @Test
     void removedInitialNodesTakeTheOfferedTopologyInsteadOfCreatingOne() throws Exception {
         NodeAddress member = new NodeAddress("node", 4);
         Topology topology = InitialTopology.create(List.of(new InitialNode("n4", member, "").toDescription()), 4);
