@@ -10,3 +10,4 @@
 **Fix.** A node fetches every offered topology with a higher epoch. By reading, one that was removed from the cluster can still miss the offers.
 
 **Tests.** `TopologyDiscoveryTest.outdatedNodeFetchesTheTopologyThatAnUnknownMemberOffers` and `stale_node_recovers_shard_with_leader.py`.
+The first fails without the fix, and both pass.

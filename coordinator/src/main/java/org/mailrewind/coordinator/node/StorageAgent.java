@@ -452,6 +452,7 @@ public final class StorageAgent implements AutoCloseable {
     private TopologyResponse answerTopologyRequest(TopologyRequest request) {
         discovery.recordOffer(request);
         discovery.fetchOfferedTopology(request, topologyStore);
+        discovery.answerLostOffer(request, raft.getAddress(), getTopology());
         TopologyResponse.Builder response = discovery.describeConfiguration();
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {

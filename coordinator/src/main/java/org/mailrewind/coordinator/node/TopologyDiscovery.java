@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Topology;
@@ -145,14 +146,25 @@ final class TopologyDiscovery {
             seeds.stream().filter(seed -> !members.contains(seed)).forEach(receivers::add);
             receivers.add(members.getFirst());
         }
+        receivers.forEach(receiver -> sendOffer(self, topology, receiver));
+    }
+
+    /** Answers an offer from a lost history, whose sender may not be a member of {@code topology}. Does not block. */
+    void answerLostOffer(TopologyRequest offer, NodeAddress self, Topology topology) {
+        if (offer.getOfferedEpoch() > 0
+                && LostPlacements.getGeneration(offer.getOfferedEpoch())
+                        < LostPlacements.getGeneration(topology.getEpoch())) {
+            sendOffer(self, topology, NodeAddress.parse(offer.getOfferingNode()));
+        }
+    }
+
+    private void sendOffer(NodeAddress self, Topology topology, NodeAddress receiver) {
         TopologyRequest offer = TopologyRequest.newBuilder()
                 .setKnownEpoch(Long.MAX_VALUE)
                 .setOfferingNode(self.toString())
                 .setOfferedEpoch(topology.getEpoch())
                 .build();
-        for (NodeAddress receiver : receivers) {
-            var _ = rpc.call(receiver, NodeMethods.GET_TOPOLOGY, offer, NodeMethods.PROBE_TIMEOUT);
-        }
+        var _ = rpc.call(receiver, NodeMethods.GET_TOPOLOGY, offer, NodeMethods.PROBE_TIMEOUT);
     }
 
     /** Fetches a newer offered topology, which no node that this one knows may have. Does not block. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
@@ -142,6 +143,25 @@ class TopologyDiscoveryTest {
         createDiscovery(4).fetchOfferedTopology(offer, store);
 
         assertThat(adopted.get(20, TimeUnit.SECONDS)).isEqualTo(createTopology(9));
+    }
+
+    @Test
+    void unknownNodeOfALostHistoryIsOfferedTheRecoveredTopology() throws Exception {
+        NodeAddress lostNode = new NodeAddress("node", 4);
+        CompletableFuture<Long> offeredEpoch = new CompletableFuture<>();
+        network.newServer(lostNode).register(NodeMethods.GET_TOPOLOGY, request -> {
+            offeredEpoch.complete(request.getOfferedEpoch());
+            return completedFuture(TopologyResponse.getDefaultInstance());
+        });
+        Topology recovered = LostPlacements.raiseEpoch(createTopology(2), 1, 0);
+        TopologyRequest offer = TopologyRequest.newBuilder()
+                .setOfferingNode(lostNode.toString())
+                .setOfferedEpoch(9)
+                .build();
+
+        createDiscovery(4).answerLostOffer(offer, NODES.getFirst().rpcAddress(), recovered);
+
+        assertThat(offeredEpoch.get(20, TimeUnit.SECONDS)).isEqualTo(recovered.getEpoch());
     }
 
     @Test
