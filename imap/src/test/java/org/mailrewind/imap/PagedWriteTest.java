@@ -173,6 +173,33 @@ class PagedWriteTest {
                 .contains(" %d:%d 1:%d]".formatted(count + 1, 2 * count, count));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"COPY", "MOVE"})
+    void transferByTwoRetiredUidsInDifferentPagesAppliesOnce(String command) throws IOException {
+        selectRetiredAndLiveUids(1024);
+        SERVER.cutOver(address, "Junk", UidSet.ofRange(1025, 2048), "Sent");
+
+        assertThat(client.run(command + " 1:2048 Archive")).anyMatch(line -> line.contains(" 1025:2048 1:1024]"));
+    }
+
+    /** The live UIDs lag behind the spanned ones by 10 messages, or precede them by the 10 whose forwarding has ended. */
+    @ParameterizedTest
+    @ValueSource(ints = {1014, 1024})
+    void rangeReportsNoMessageWhoseLiveUidIsInAnotherPage(int retiredCount) throws IOException {
+        client.run("MOVE 1:* Junk");
+        client.run("SELECT Junk");
+        SERVER.cutOver(address, "Junk", UidSet.ofRange(1, retiredCount), "Sent");
+        other.run("SELECT Sent");
+        other.run(retiredCount == 1024 ? "MOVE 1:10 Drafts" : "NOOP");
+        SERVER.cutOver(address, "Sent", UidSet.ofRange(retiredCount - 1013, retiredCount), "Junk");
+        client.run("NOOP");
+        int inboxCount = countMessages("INBOX");
+
+        client.run("UID COPY 1:2038 Archive");
+
+        assertThat(countMessages("INBOX")).as("no follow-up notice").isEqualTo(inboxCount);
+    }
+
     @Test
     void spannedUidsArePagedApartFromTheWrite() throws IOException {
         other.run("SELECT INBOX");

@@ -162,6 +162,10 @@ public final class MailboxAccess {
             UidSet spannedBatch = takeBatch(spannedUids);
             if (!spannedBatch.isEmpty()) {
                 page.setSpannedUids(spannedBatch.toProto());
+                UidSet completedUids = UidSet.fromProto(selection.getUids()).subtract(uids);
+                if (!completedUids.isEmpty()) {
+                    page.setCompletedUids(takeBatch(completedUids).toProto());
+                }
             }
             if (selection.hasCopiedUids()) {
                 page.setCopiedUids(takeBatch(copiedUids).toProto());

@@ -363,6 +363,9 @@ final class MessageCommands {
                 spanned.messages().stream()
                         .filter(selected ->
                                 !namedIds.contains(selected.message().id()))
+                        .filter(selected -> selected.message().folderId() != folderId
+                                || !page.commandUids()
+                                        .contains(selected.message().uid()))
                         .toList());
         UidSet remainingUids = page.spannedUids().startingAt(spanned.resumeUid() == 0 ? endUid : spanned.resumeUid());
         return remainingUids.isEmpty() ? response : response.setRemainingSpannedUids(remainingUids.toProto());

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -37,6 +38,7 @@ public final class Selector {
     /**
      * @param duplicates the UIDs whose messages the command selects through another UID
      * @param replacementIds the messages that are selected instead of one that a cutover removed
+     * @param commandUids the UIDs that the command lists, in this page or another
      * @param spannedUids the selection's {@code spanned_uids} that it does not name
      * @param resumeUid the first UID that the page does not cover, or zero
      * @param lacksMessage whether a UID names a message that a cutover removed or, with {@code require_all}, no message
@@ -46,6 +48,7 @@ public final class Selector {
             List<Selected> messages,
             List<Selected> duplicates,
             Set<MessageId> replacementIds,
+            UidSet commandUids,
             UidSet spannedUids,
             long resumeUid,
             boolean lacksMessage,
@@ -94,6 +97,7 @@ public final class Selector {
     /** Whether the UID of a message that a cutover removed selects another message of its email. */
     private boolean replacesRemovedMessage;
 
+    private UidSet commandUids = UidSet.EMPTY;
     private UidSet requiredUids = UidSet.EMPTY;
     private UidSet spannedUids = UidSet.EMPTY;
     private UidSet rejectedRanges = UidSet.EMPTY;
@@ -152,6 +156,7 @@ public final class Selector {
             replaceRemovedMessages();
         }
         preferLiveUids(UidSet.fromProto(selection.getUids()));
+        commandUids = preferredUids.union(UidSet.fromProto(selection.getCompletedUids()));
         requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
         spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
         if (!selection.getResumed() || !selection.hasSpannedUids()) {
@@ -365,6 +370,33 @@ public final class Selector {
         return message != null && redirect.leadsTo(message) ? message : null;
     }
 
+    /** Returns the ids of those of {@code messages} that a retired UID from {@code resumeUid} on selects again. */
+    private Set<MessageId> findIdsForwardedInLaterPages(List<Selected> messages, long resumeUid) {
+        if (resumeUid > UidSet.MAX_UID || !mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            return Set.of();
+        }
+        Set<MessageId> unresolvedIds = new HashSet<>();
+        for (Selected selected : messages) {
+            // A second retired UID in this folder takes two more cutovers: one into the folder and one out of it.
+            if (selected.redirect() != null
+                    && selected.redirect().undo() + 2 <= mailbox.getLastUndo()
+                    && !replacementIds.contains(selected.message().id())) {
+                unresolvedIds.add(selected.message().id());
+            }
+        }
+        Set<MessageId> foundIds = new HashSet<>();
+        UidSet laterUids = commandUids.startingAt(resumeUid);
+        for (int i = 0; i < laterUids.getRangeCount() && !unresolvedIds.isEmpty(); i++) {
+            mailbox.getMessages().visitRedirects(folderId, laterUids.getFirst(i), laterUids.getLast(i), redirect -> {
+                if (redirect.state() != UidRedirect.State.REMOVED && unresolvedIds.remove(redirect.messageId())) {
+                    foundIds.add(redirect.messageId());
+                }
+                return !unresolvedIds.isEmpty();
+            });
+        }
+        return foundIds;
+    }
+
     private Page createPage(long truncationUid) {
         long endUid = truncationUid == 0 ? keywordLimitUid : Math.min(truncationUid, keywordLimitUid);
         List<Selected> messages = new ArrayList<>();
@@ -391,10 +423,18 @@ public final class Selector {
                 }
             }
         }
+        Set<MessageId> deferredIds = findIdsForwardedInLaterPages(messages, endUid);
+        if (!deferredIds.isEmpty()) {
+            Predicate<Selected> isDeferred =
+                    selected -> deferredIds.contains(selected.message().id());
+            messages.stream().filter(isDeferred).forEach(duplicates::add);
+            messages.removeIf(isDeferred);
+        }
         return new Page(
                 messages,
                 duplicates,
                 replacementIds,
+                commandUids,
                 spannedUids,
                 endUid == Long.MAX_VALUE ? 0 : endUid,
                 (!removedRedirects.isEmpty() && removedRedirects.getFirst().uid() < endUid)
