@@ -21,5 +21,5 @@ every change of voters joint, so no later configuration commits without that vot
 `RecoveryFenceTest.damagedReplicaVotesBelowItsDiscardedEntryOnlyIfAllOtherVotersAreUnfenced`. `restoredSecondVoterProvesNothingToADamagedReplica` checks the opposite case.
 `damaged_voter_with_uncommitted_entry_stops_restart.py` exited with 1 in its three scenarios, and exits with 0.
 
-The model's new scenario is safe in 3,603,169 states, and finds a violation for both weakened rules. It is too slow for CI, and runs with `-Dmodel.terms=2`.
+The model's new scenario is safe in 3,603,169 states, and finds a violation for both weakened rules. That needs `-Dmodel.terms=2`. CI runs one term, which finds one of the two.
 With `-Dmodel.restarts=2`, the two scenarios with continuous replicas are safe in 1,039,185 and 1,321,534 states.

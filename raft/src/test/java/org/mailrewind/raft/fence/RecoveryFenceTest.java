@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -178,11 +177,13 @@ class RecoveryFenceTest {
         assertThat(fence.allowsVote(8, entry)).isEqualTo(expectedVote);
     }
 
-    @EnabledIfSystemProperty(named = "model.terms", matches = ".+", disabledReason = "visits 3.6 million states")
+    /** {@code safeTermCount} is the highest number of terms without a violation. Two terms have 3.6 million states. */
     @ParameterizedTest
-    @CsvSource({"COMPLETE, true", "ANY_PEER_IS_UNFENCED, false", "ANY_QUORUM_SIZE_PROVES, false"})
-    void damagedReplicaMayRelyOnlyOnUnfencedVoters(Rule rule, boolean expectedSafe) {
-        Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AT_RESTART, rule, MAX_TERM, 1, true));
+    @CsvSource({"COMPLETE, 2147483647", "ANY_PEER_IS_UNFENCED, 1", "ANY_QUORUM_SIZE_PROVES, 0"})
+    void damagedReplicaMayRelyOnlyOnUnfencedVoters(Rule rule, int safeTermCount) {
+        int termCount = Integer.getInteger("model.terms", 1);
+        boolean expectedSafe = termCount <= safeTermCount;
+        Exploration exploration = explore(new RaftModel(Scenario.DAMAGE_AT_RESTART, rule, termCount, 1, true));
         System.out.println(rule + " with damage at a restart " + exploration);
         assertThat(exploration.violation().isEmpty()).as("%s", exploration).isEqualTo(expectedSafe);
     }
