@@ -26,13 +26,11 @@ Their fences need its report, so a leader now answers the probe of a voter with 
 The script's first three versions passed without a fix. It failed once the pause was shorter than SOFAJRaft's own timeout of about 5 s,
 so on a slow machine it shows nothing. A paused leader that runs 0.2.0 itself makes no such check.
 
-**Open: the remaining replica runs 0.2.0.** In four further scenarios of that script, the shard serves without 5 acknowledged emails.
-The controls, in which all three replicas run this release, pass.
+**The remaining replica runs 0.2.0, and the emptied nodes run this release.** The shard served without 5 acknowledged emails.
+`RecoveryFence.listEmptiedQuorum` counts emptied voters only if a report names a committed entry, and 0.2.0 reports none.
+`Elector.parseCommittedEntry` now takes index 1 as committed if such a peer has a log and did not start empty.
+`nonEmptyLogOfAnEarlierReleaseImpliesACommittedEntry` failed without that. The scenarios `old-leader-only` and `old-replica-only` now pass, in one run each.
+Three new clusters of three nodes, one or two of them on 0.2.0, became healthy. A log of 0.2.0 counts even if it holds no command.
 
-| Scenario | Remaining replica | Emptied nodes | What a fix needs |
-| --- | --- | --- | --- |
-| `old-leader`, `old-replica` | 0.2.0, paused or restarted | 0.2.0 | A change to 0.2.0: no replica of the group runs this release. |
-| `old-leader-only`, `old-replica-only` | 0.2.0, paused or restarted | this release | The fence must take an earlier release's log as evidence of committed commands. Not attempted. |
-
-The second row was meant to be the control, and failed. By reading, `RecoveryFence.listEmptiedQuorum` counts emptied voters only if a report names a committed entry,
-and 0.2.0 reports none.
+**Open: all three replicas run 0.2.0.** In `old-leader` and `old-replica`, the shard serves without 5 acknowledged emails.
+A fix needs a change to 0.2.0, because no replica of the group runs this release. The controls, in which all three run this release, pass.

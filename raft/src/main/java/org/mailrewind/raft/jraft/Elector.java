@@ -455,11 +455,18 @@ final class Elector {
                 response.getVotersList().stream().map(NodeAddress::parse).toList(),
                 response.getIncomplete(),
                 new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
-                new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
+                parseCommittedEntry(response),
                 hasStartedEmpty(response),
                 response.getHostsList().stream().map(NodeAddress::parse).toList(),
                 response.getUnfenced(),
                 StoredIndexes.parseIndexes(response.getStoredIndexes()));
+    }
+
+    /** Release 0.2.0 sends no {@code committed_index}, so index 1 counts as committed unless the peer started empty. */
+    private static LogPosition parseCommittedEntry(ProbeResponse response) {
+        return isEarlierRelease(response) && !hasStartedEmpty(response) && response.getLastLogIndex() > 0
+                ? new LogPosition(0, 1)
+                : new LogPosition(response.getCommittedTerm(), response.getCommittedIndex());
     }
 
     /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */

@@ -321,6 +321,17 @@ class MultipleFaultTest {
     }
 
     @Test
+    void nonEmptyLogOfAnEarlierReleaseImpliesACommittedEntry() {
+        ProbeResponse.Builder response = ProbeResponse.newBuilder().setRunning(true);
+        assertThat(Elector.parseReport(response.build()).committedEntry().index())
+                .as("in a new group")
+                .isZero();
+        response.setLastLogTerm(2).setLastLogIndex(30);
+        assertThat(Elector.parseReport(response.build()).committedEntry().index())
+                .isOne();
+    }
+
+    @Test
     void unfencedReplicaIgnoresThePreVotesOfTwoEmptiedPeersOfAnEarlierRelease() throws IOException {
         startCluster(TestCluster.NO_DEMOTION);
         cluster.network.isolate(third.address);
