@@ -18,7 +18,6 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
@@ -96,22 +95,14 @@ final class MaildirDump {
 
     /** No undo can restore these any more, and the filter, the purge or the client may have been wrong. */
     private void writeDiscardedEmails(StoredMailbox mailbox, long position, Path maildir) {
-        try (HistoryCursor history = mailbox.getHistory().open(position)) {
-            history.forEachRemaining(record -> {
-                EmailId id = new EmailId(record.getPosition());
-                StoredEmail email =
-                        record.getVerb().hasDeliver() || record.getVerb().hasAppend()
-                                ? mailbox.getEmails().find(id)
-                                : null;
-                if (email != null && (email.usage().discarded() || email.usage().messageCount() == 0)) {
-                    Path target = maildir.resolveSibling(
-                            maildir.getFileName() + (email.usage().discarded() ? DISCARDED_SUFFIX : REMOVED_SUFFIX));
-                    skipIfDamaged(
-                            "email " + id,
-                            () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), target, "INBOX"));
-                }
-            });
-        }
+        mailbox.getEmails().visitCreatedAfter(position, (id, email) -> {
+            if (email.usage().discarded() || email.usage().messageCount() == 0) {
+                Path target = maildir.resolveSibling(
+                        maildir.getFileName() + (email.usage().discarded() ? DISCARDED_SUFFIX : REMOVED_SUFFIX));
+                skipIfDamaged(
+                        "email " + id, () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), target, "INBOX"));
+            }
+        });
     }
 
     private void writeEmail(

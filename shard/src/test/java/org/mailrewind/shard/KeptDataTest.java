@@ -55,6 +55,12 @@ class KeptDataTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void removedEmailIsKeptAfterItsDeliveryWasReclaimed() throws IOException {
+        TestShardFiles.createExpungedOldEmail(root.resolve("shard-0"));
+        assertThat(countKeptMessages(KeptData.LeaderHistory.UNKNOWN)).isOne();
+    }
+
     private long countKeptMessages(KeptData.LeaderHistory leader) throws IOException {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, root.resolve("shard-0"));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,19 @@ public final class EmailTable {
             throw new IllegalStateException("mailbox " + mailbox + " has no email " + id);
         }
         return email;
+    }
+
+    /** Visits the emails created after {@code position}, including removed ones, except rendered undo notices. */
+    public void visitCreatedAfter(long position, BiConsumer<EmailId, StoredEmail> visitor) {
+        try (Cursor cursor =
+                rows.scan(STATE, Keys.of(mailbox, Keys.EMAIL, position + 1), Keys.of(mailbox, Keys.EMAIL, -1))) {
+            while (cursor.next()) {
+                StoredEmail email = StoredEmail.decode(cursor.getValue());
+                if (!email.isRenderedNotice()) {
+                    visitor.accept(new EmailId(Keys.decode(cursor.getKey()).readOrdered()), email);
+                }
+            }
+        }
     }
 
     /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}. */
