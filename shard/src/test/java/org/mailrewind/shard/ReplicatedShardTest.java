@@ -397,6 +397,23 @@ class ReplicatedShardTest {
     }
 
     @Test
+    void replicaThatStopsJustAfterItsFenceLiftsRestartsComplete() throws Exception {
+        for (Node node : nodes) {
+            getGroup(node, 1);
+        }
+        Node stoppedNode = nodes.getFirst();
+        RaftGroup<?, ?> group = getGroup(stoppedNode, 1);
+        // The stop should precede the replica's next tick.
+        while (group.getStatus().fenced() || group.getStatus().lastLogIndex() == 0) {
+            Thread.sleep(1);
+        }
+
+        stoppedNode.host().stopReplica(1);
+
+        assertThat(getGroup(stoppedNode, 1).isIncomplete()).isFalse();
+    }
+
+    @Test
     void noReplicaIsRebuiltIfAllThreeDiffer() throws Exception {
         addStrayRow(nodes.get(0), "one");
         addStrayRow(nodes.get(1), "two");

@@ -386,6 +386,13 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         }
     }
 
+    /** Call before a graceful stop, which can precede the tick that clears the markers of a complete replica. Blocks. */
+    void clearLossMarkersIfUnfenced() {
+        if (incomplete && !isFenced()) {
+            clearLossMarkers();
+        }
+    }
+
     private void clearLossMarkers() {
         try {
             // The entries that lifted the fence must be durable first.

@@ -587,6 +587,7 @@ final class ReplicaSupervisor<A, R> {
         if (running != null) {
             running.elector.retire();
             LeaderHandOver.handOverToAnyVoter(running);
+            running.clearLossMarkersIfUnfenced();
         }
         stopped = true;
         restart();
