@@ -8,6 +8,6 @@
   return at the time of the expunge.
 - **Fix:** `mustReturnLive` is false if the source of a copy was displaced, or may have been forwarded. Every other history gets the same verdict as before.
 - **Test:** `CheckerTest.revertMustKeepAnEarlierReturnOrRemoval` has this history, which failed without the fix, and requires the return if the copy is left out.
-  The campaign was not run again.
 - **Review:** an independent tester (a model) found that exemption wider than the rule. It now needs a copy in Drafts, which the workload never removes, and
   a source that was displaced, or that a misfiling cutover may have moved.
+- **Later run:** on 2f41562f the same campaign passed, with 175,397 emails, 41 faults and 20 undos, at a load of 19 to 53 on 32 cores.
