@@ -18,3 +18,5 @@ A fix needs an order without clocks, such as the coordinator's highest filter ve
 
 **Tests.** `ForcedRecoveryTest.adoptedFilterPointResolvesToTheRecovery` (all five cases) and `CommandsTest.directiveCarriesTheAcceptanceOfEachFilterPoint` failed without the fix.
 `rewind_to_adopted_filter_omits_later_writes.py` passes.
+
+The script of epoch-5 no longer runs: the fix of placement-1 refuses the recovery in its set-up. Its cause is unchanged, so the bug stays open.
