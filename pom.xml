@@ -27,8 +27,8 @@
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
-    <module>fault-tests</module>
-    <module>system-tests</module>
+    <module>tests/fault-tests</module>
+    <module>tests/system-tests</module>
   </modules>
 
   <properties>

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by `mailrewind`. Keeps the AOT cache that shortens each command's start (journal/large-mailbox-commands.md).
+# Sourced by `mailrewind`. Keeps the AOT cache that shortens each command's start (journal/design/large-mailbox-commands.md).
 
 # The JVM accepts a cache only for the same JDK and jars, so its name identifies the JDK and it has the jar's time.
 is_cache_current() {

@@ -1,4 +1,4 @@
-# A front-end. docs/configuration.md lists every key.
+# A front-end. docs/reference/configuration.md lists every key.
 name: frontend1
 role: frontend
 # Only temporary files: a front-end has no durable state.

@@ -1,4 +1,4 @@
-# A storage node. docs/configuration.md lists every key.
+# A storage node. docs/reference/configuration.md lists every key.
 name: storage1
 role: storage
 data_directory: /var/lib/mailrewind/storage

@@ -9,7 +9,7 @@ import org.mailrewind.model.MailboxId;
 
 /**
  * Keeps the backlog of an overloaded cluster in the process that sends the requests, where it can be ordered fairly and
- * refused cheaply, and out of sockets and storage nodes (journal/overload.md). Thread-safe.
+ * refused cheaply, and out of sockets and storage nodes (journal/design/overload.md). Thread-safe.
  */
 final class AdmissionControl {
     /** A mailbox is light while it transfers less than this, measured over about a second. */

@@ -21,7 +21,7 @@ import org.mailrewind.rpc.RpcClient;
 /**
  * Keeps Watch requests on their shards' leaders. A front-end has one per idle session, so those that a failure
  * interrupts wait in a queue, where they cost nothing, and go to the next leader at a bounded rate
- * (journal/idle-connections.md). Futures are completed and requests are sent outside the lock.
+ * (journal/design/idle-connections.md). Futures are completed and requests are sent outside the lock.
  */
 final class WatchSender {
     /** Shared by the routes that have a queue. It is an eighth of the requests that a storage node may queue. */

@@ -4,7 +4,7 @@ import java.util.function.LongFunction;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 
-/** A version of docs/undo-rules.md. Rule 12 says under which one a verb applies. */
+/** A version of docs/design/undo-rules.md. Rule 12 says under which one a verb applies. */
 public enum RulesVersion {
     V1,
     V2,

@@ -12,7 +12,7 @@ import org.mailrewind.model.proto.Verdict;
 
 /**
  * The decisions that arise when a verb meets another state than its client observed, numbered as in
- * docs/undo-rules.md. No method changes state. Tests override one method at a time to show that the property test
+ * docs/design/undo-rules.md. No method changes state. Tests override one method at a time to show that the property test
  * detects the loss of each rule.
  */
 public class UndoRules {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a serialized message with its type. Every replica does that for every record, and reflection on the parsed
- * message costs several times as much (journal/serving-default-settings.md).
+ * message costs several times as much (journal/design/serving-default-settings.md).
  */
 final class WireSchema {
     private WireSchema() {}

@@ -13,7 +13,7 @@ import org.mailrewind.model.proto.Verb;
 
 /**
  * The fields of a serialized {@link HistoryRecord} that decide whether its verb can have another effect on the repaired
- * timeline. For most verbs it cannot, and the record is then never parsed into objects (journal/replay-cost.md).
+ * timeline. For most verbs it cannot, and the record is then never parsed into objects (journal/design/replay-cost.md).
  *
  * <p>One thread reuses an instance for record after record. It reads the caller's array without copying it.
  */

@@ -34,7 +34,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.MailboxContents.Placement;
 
-/** Plays one seeded history with several undos, and checks every invariant of docs/undo-rules.md at each undo. */
+/** Plays one seeded history with several undos, and checks every invariant of docs/design/undo-rules.md at each undo. */
 final class RandomHistory {
     private final SplittableRandom random;
     private final TestMailbox mailbox = new TestMailbox();

@@ -18,7 +18,7 @@ import org.mailrewind.model.proto.Verdict;
 /**
  * Measures the CPU time of parsing, replaying and comparing serialized histories, and of building their notices, on one
  * thread and without filter or storage. A fifth of the verbs are deliveries; the argument is the percentage of them
- * that the faulty filter sent to Junk. journal/streaming-replay.md has the command and the results.
+ * that the faulty filter sent to Junk. journal/design/streaming-replay.md has the command and the results.
  */
 final class ReplayBenchmark {
     private static final int MAILBOX_COUNT = 4000;

@@ -18,7 +18,7 @@ import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.HistoryRecord;
 
-/** The examples of docs/undo-rules.md, by number. */
+/** The examples of docs/design/undo-rules.md, by number. */
 class WorkedExamplesTest extends ReplayScenario {
     @Test
     void example01RestoresDiscardedMail() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and verifies password hashes in Dovecot's {@code {SCHEME}hash} format. Hashing blocks for milliseconds. */
 public final class PasswordHashes {
-    // journal/passwords.md gives the measurements behind the cost of a new hash.
+    // journal/design/passwords.md gives the measurements behind the cost of a new hash.
     private static final int NEW_MEMORY_KIB = 19 * 1024;
     private static final int NEW_ITERATIONS = 2;
     private static final int SALT_BYTES = 16;

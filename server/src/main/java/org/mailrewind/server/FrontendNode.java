@@ -97,7 +97,7 @@ final class FrontendNode {
         });
     }
 
-    /** More carriers than free cores only add wake-ups and preempt the event loops (journal/serving-speed.md). */
+    /** More carriers than free cores only add wake-ups and preempt the event loops (journal/design/serving-speed.md). */
     private static void limitCarrierThreads(int freeCoreCount) {
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Math.max(MIN_CARRIER_THREADS, freeCoreCount));

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the time for which deleted mail stays in the table and blob files of a node's replicas, by rewriting them one
- * at a time (journal/erasure.md). One thread uses an instance.
+ * at a time (journal/design/erasure.md). One thread uses an instance.
  */
 final class Eraser {
     static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);

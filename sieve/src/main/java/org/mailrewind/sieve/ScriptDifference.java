@@ -10,7 +10,7 @@ import org.mailrewind.sieve.SyntaxTree.Test;
 
 /**
  * Derives from two scripts a <em>detector</em>: a script of only the tests in which they differ, which discards every
- * email for which their verdicts may differ (journal/differential-filter.md).
+ * email for which their verdicts may differ (journal/design/differential-filter.md).
  *
  * <p>The scripts' commands and branches are aligned. Both run the same actions in the same order if each aligned pair
  * of tests agrees, and no unaligned branch or differing block is selected. Any alignment that keeps the order is

@@ -207,7 +207,7 @@ class SieveScriptTest {
         "12.5, Junk"
     })
     void documentedExampleFilesOnlyHighScoresIntoJunk(String score, String expectedFolder) throws Exception {
-        String example = Files.readString(Path.of("../docs/filters.md")).split("```(sieve)?", -1)[1];
+        String example = Files.readString(Path.of("../docs/guide/filters.md")).split("```(sieve)?", -1)[1];
         ByteBuffer email = ByteBuffer.wrap(("X-Spam-Score: " + score + "\r\n\r\n").getBytes(UTF_8));
         assertThat(SieveScript.compile(example)
                         .evaluate(new SieveInput("", "", email.limit(), email, () -> email, _ -> true)))

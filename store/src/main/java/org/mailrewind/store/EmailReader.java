@@ -17,7 +17,7 @@ import org.mailrewind.store.kv.Cursor;
  * Reads emails for a filter, one after another into the same buffers.
  *
  * <p>It scans one row instead of getting it. A bulk view bypasses the block cache, so a get would read and decompress
- * the filter and data blocks for every email, while the view's iterator keeps them (journal/replay-cost.md).
+ * the filter and data blocks for every email, while the view's iterator keeps them (journal/design/replay-cost.md).
  */
 public final class EmailReader {
     /** Below this size, a buffer grows to twice what an email needs. */

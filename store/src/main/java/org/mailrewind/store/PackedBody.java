@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The stored form of a small email's body, or of one chunk of a large email. The leader packs it once, before it is
- * logged, so that every replica sends, logs and stores fewer bytes (journal/body-storage.md).
+ * logged, so that every replica sends, logs and stores fewer bytes (journal/design/body-storage.md).
  *
  * @param bodyRow a {@link BodyRow}: everything but the {@linkplain Base64Run base64 runs}
  * @param attachmentRow the decoded runs, {@linkplain BodyCompression compressed}; empty if there are none

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeRoot;
 
 /**
- * Turns one mailbox's diff into the parts of its cutover (journal/cutover-parts.md). One thread uses it at a time.
+ * Turns one mailbox's diff into the parts of its cutover (journal/design/cutover-parts.md). One thread uses it at a time.
  *
  * <p>A cutover that fits one part writes its rows directly. A larger one stages them in the mailbox's overlay while the
  * mailbox keeps serving; its sealed part publishes the overlay, and further parts fold it.

@@ -24,7 +24,7 @@ import org.mailrewind.bench.session.ImapConnection.Response;
 
 /** A mailbox session over IMAP. After a disconnect it logs in to the next server and repeats the command. */
 public final class ImapSession implements MailboxSession {
-    /** The server forgets a body fetch after this time (docs/undo-rules.md, rule 6). */
+    /** The server forgets a body fetch after this time (docs/design/undo-rules.md, rule 6). */
     private static final Duration MAX_BODY_FETCH_AGE = Duration.ofMinutes(1);
 
     private static final Pattern UID = Pattern.compile("[( ]UID (\\d+)");

@@ -68,14 +68,14 @@ class ReferenceDocumentsTest {
     }
 
     private static void checkDocument(String name, String generated) throws IOException {
-        Path file = Path.of("../docs", name);
+        Path file = Path.of("../docs/reference", name);
         String committed = Files.readString(file);
         String expected = committed.substring(0, committed.indexOf(MARKER) + MARKER.length()) + generated;
         if (Boolean.getBoolean("updateDocuments")) {
             Files.writeString(file, expected);
         }
         assertThat(Files.readString(file))
-                .withFailMessage("docs/%s is out of date. %s", name, MARKER)
+                .withFailMessage("docs/reference/%s is out of date. %s", name, MARKER)
                 .isEqualTo(expected);
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Judges the nodes of one role against each other, so a load that delays all of them marks none
- * (journal/slow-nodes.md). A node is slow after repeated outliers, and recovers after a probation without them, which
+ * (journal/design/slow-nodes.md). A node is slow after repeated outliers, and recovers after a probation without them, which
  * doubles with each episode. Not thread-safe.
  */
 final class SlowNodeDetector {

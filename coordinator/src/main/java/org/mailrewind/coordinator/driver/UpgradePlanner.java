@@ -22,7 +22,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
 
 /**
- * Takes a cluster to {@link FeatureLevel#LATEST} in two steps (journal/feature-level.md). First the topology makes the
+ * Takes a cluster to {@link FeatureLevel#LATEST} in two steps (journal/design/feature-level.md). First the topology makes the
  * nodes refuse older peers. The level rises only when every node has reported that topology, so a node that is
  * downgraded at any moment either holds the level back or never receives a record of the new level. A node that has long been silent is not awaited; its peers refuse it until it runs the new release.
  */

@@ -34,7 +34,7 @@ public final class PlacementPlanner {
 
     /**
      * Two nodes that fail together stop a shard only if they share a replica set, so there should be few sets. But a
-     * dead node's replicas are copied from the other members of its sets (journal/replica-sets.md).
+     * dead node's replicas are copied from the other members of its sets (journal/design/replica-sets.md).
      */
     private static final int REPLICA_SETS_PER_NODE = 4;
 

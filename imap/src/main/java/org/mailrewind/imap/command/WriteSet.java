@@ -10,7 +10,7 @@ import org.mailrewind.imap.syntax.SequenceSet;
 import org.mailrewind.model.FeatureLevel;
 
 /**
- * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/undo-rules.md, "Clients that are
+ * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/design/undo-rules.md, "Clients that are
  * behind"). Clients write {@code 1:3} for the UIDs 1 and 3 once they know that 2 is gone, so a range normally names only
  * the UIDs that the view holds.
  */

@@ -13,7 +13,7 @@ import org.mailrewind.raft.wal.GroupLog;
 /**
  * Keeps one replica's entries within the node's log limit. An entry's <i>age</i> is how much all groups have logged
  * since. The replica writes a checkpoint shortly before an entry that no checkpoint includes reaches the limit, and
- * removes the entry only when it does, so that followers can still read it (journal/resource-bounds.md).
+ * removes the entry only when it does, so that followers can still read it (journal/design/resource-bounds.md).
  *
  * <p>Entries and a checkpoint's hard links keep deleted data on disk, so both are also replaced after {@link
  * RaftSettings#checkpointInterval}, however little is logged.

@@ -42,7 +42,7 @@ final class Elector {
 
     /** A leader is steady once it has led for this long without a silence of {@link #SUSPICION_TICKS}. */
     private static final int STEADY_LEADER_TICKS = 50;
-    /** The share of the election timeout for which a steady leader may be silent (journal/failover.md). */
+    /** The share of the election timeout for which a steady leader may be silent (journal/design/failover.md). */
     private static final int STEADY_TIMEOUT_PERCENT = 80;
 
     /** The voters notice a leader's loss at slightly different times, so at first a refused pre-vote is soon repeated. */

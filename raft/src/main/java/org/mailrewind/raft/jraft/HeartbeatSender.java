@@ -40,7 +40,7 @@ final class HeartbeatSender {
     /**
      * Returns whether the round trip to {@code peer} is short enough to trade latency for fewer messages. Over a slower
      * network, waiting for an earlier message or relying on one follower costs milliseconds
-     * (journal/raft-round-cost.md).
+     * (journal/design/raft-round-cost.md).
      */
     boolean isNearby(NodeAddress peer) {
         return minRoundTripNanos.getOrDefault(peer, Long.MAX_VALUE) < NEARBY_ROUND_TRIP_NANOS;

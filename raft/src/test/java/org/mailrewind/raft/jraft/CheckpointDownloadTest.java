@@ -256,7 +256,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         assertThat(otherLink).hasBinaryContent(content);
     }
 
-    /** With {@code -Dfiles=N}, it is the benchmark of journal/body-segments.md. */
+    /** With {@code -Dfiles=N}, it is the benchmark of journal/design/body-segments.md. */
     @Test
     void fetchesEachOfManySmallFilesOnce() throws Exception {
         String[] names = IntStream.range(0, Integer.getInteger("files", 100))

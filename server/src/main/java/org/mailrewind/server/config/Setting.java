@@ -12,7 +12,7 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 public @interface Setting {
-    /** The description in docs/configuration.md. */
+    /** The description in docs/reference/configuration.md. */
     String value();
 
     String defaultValue() default "";

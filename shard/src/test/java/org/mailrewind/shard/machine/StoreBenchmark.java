@@ -41,7 +41,7 @@ import org.mailrewind.store.ShardView;
 import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
 
-/** Measures one replica's state machine, without Raft or sockets. docs/storage.md gives the command and the figures. */
+/** Measures one replica's state machine, without Raft or sockets. docs/design/storage.md gives the command and the figures. */
 final class StoreBenchmark {
     private static final int MAILBOX_COUNT = 6000;
     private static final int ENTRY_COMMAND_COUNT = 8;

@@ -31,7 +31,7 @@ import org.mailrewind.store.kv.Database;
 
 /**
  * Measures the CPU time of an undo's commit on one replica whose rows are in table files, without Raft or sockets.
- * docs/storage.md gives the command and the figures.
+ * docs/design/storage.md gives the command and the figures.
  */
 final class CutoverBenchmark {
     /** Far less than the rows, so that a mailbox's blocks are not cached when its cutover applies. */

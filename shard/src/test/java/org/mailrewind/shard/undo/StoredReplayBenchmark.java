@@ -25,7 +25,7 @@ import org.mailrewind.store.segment.ReplaySegments;
 
 /**
  * Replays a stopped replica's history since its last filter activation, on one thread. It prints a checksum of the
- * totals, which must not depend on the build or the mode. journal/replay-segments.md has the commands and results.
+ * totals, which must not depend on the build or the mode. journal/design/replay-segments.md has the commands and results.
  *
  * <p>Arguments: a copy of the replica's directory, the repaired filter's file, the number of rounds, and a mode: {@code
  * plain} as in a verification, {@code rows} without replay segments, {@code segments}, or {@code build} to write those.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads many rows that are likely to be adjacent, such as the emails of one page of a folder. A step of a cursor costs
- * a quarter of a point read of a small row (journal/large-mailbox-commands.md).
+ * a quarter of a point read of a small row (journal/design/large-mailbox-commands.md).
  */
 public final class AdjacentRows {
     /** Fewer rows do not repay a cursor that turns out to be useless. */

@@ -5,7 +5,7 @@ package org.mailrewind.store.kv;
  *
  * <p>RocksDB rewrites a fixed fraction of the oldest files in every compaction, whether or not they hold garbage. The
  * keys of all bodies fit one level, so that would cost a fraction of the whole shard every few flushes
- * (journal/body-storage.md).
+ * (journal/design/body-storage.md).
  */
 final class BlobCollectionPolicy {
     /** Below this fraction of garbage, nothing is rewritten. */

@@ -9,7 +9,7 @@ import org.mailrewind.store.kv.BodySegmentTable.Owner;
 
 /**
  * Puts the large values of a {@link WriteBuffer} into segment files. A value's location depends only on the sequence of
- * writes, not on commits, flushes or restarts, so all replicas have identical files (journal/body-segments.md).
+ * writes, not on commits, flushes or restarts, so all replicas have identical files (journal/design/body-segments.md).
  */
 public final class BodySegmentWriter {
     static final int MIN_VALUE_BYTES = 2048;

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Flushes the database with the largest memtables while those of the node exceed a limit. RocksDB's write buffer
  * manager, which remains as the backstop, flushes whichever database writes next, however little it holds
- * (journal/resource-bounds.md).
+ * (journal/design/resource-bounds.md).
  */
 final class FlushScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FlushScheduler.class);

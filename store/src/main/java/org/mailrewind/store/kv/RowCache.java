@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest values of recently read small rows, or their absence, which spares a search of RocksDB
- * (journal/serving-speed.md). It is set-associative with second-chance eviction, and lives in one array, so the garbage
+ * (journal/design/serving-speed.md). It is set-associative with second-chance eviction, and lives in one array, so the garbage
  * collector never copies or traces a row.
  *
  * <p>Commits are numbered. A row changes here before it changes in RocksDB, and the commit's number is published

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>RocksDB compacts after a number of flushes, and learns only then which blobs are garbage. In a large family, the
  * garbage that waits for this is a small fraction. A small family would grow to several times its live size, so it is
- * rewritten whole once a quarter of it is deleted (journal/resource-bounds.md). Neither rule bounds the time for which a
+ * rewritten whole once a quarter of it is deleted (journal/design/resource-bounds.md). Neither rule bounds the time for which a
  * deleted row stays in the files; {@link #eraseDeletedRows} does.
  */
 final class SpaceReclaimer {

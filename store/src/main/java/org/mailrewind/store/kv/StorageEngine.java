@@ -168,7 +168,7 @@ public final class StorageEngine implements AutoCloseable {
         // Otherwise the blocks of files that a compaction has replaced stay cached until the cache is full.
         properties.setProperty("uncache_aggressiveness", "300");
         // A memtable remembers where it last inserted for each mailbox or META tag, which saves most of the skip-list
-        // search (journal/store-layout.md).
+        // search (journal/design/store-layout.md).
         properties.setProperty(
                 "memtable_insert_with_hint_prefix_extractor", "fixed:" + (family == Family.META ? 1 : Long.BYTES));
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);

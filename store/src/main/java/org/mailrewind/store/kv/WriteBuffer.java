@@ -109,7 +109,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     /**
      * Passes {@link Family#STATE} writes to RocksDB in the given order, without sorting or coalescing them, until the
      * next commit or read of that family. No result changes. It is faster only for distinct, mostly ascending keys
-     * (journal/commit-cost.md).
+     * (journal/design/commit-cost.md).
      */
     public void deferIndexing() {
         defersIndexing = true;

@@ -12,7 +12,7 @@ import java.util.SplittableRandom;
 
 /**
  * Measures one replica's space, files and writes when old mail stays and 90% of new mail is deleted. Every size is a
- * multiple of the old mail's. Arguments: {@code blob|segment DIRECTORY OLD_MEGABYTES}; see journal/body-segments.md.
+ * multiple of the old mail's. Arguments: {@code blob|segment DIRECTORY OLD_MEGABYTES}; see journal/design/body-segments.md.
  */
 final class ChurnBenchmark {
     private static final int MEAN_VALUE_BYTES = 46_000;

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * <p>All undo work is charged by its duration against one allowance, the average number of threads that may do such
  * work. The allowance follows the CPU time of the whole process, so it also accounts for the flushes, the garbage
  * collection and the compilation that an undo causes. It falls while clients are twice as slow as they were without an undo,
- * which covers disks and other processes. See journal/undo-pacer.md.
+ * which covers disks and other processes. See journal/design/undo-pacer.md.
  */
 public final class Pacer {
     /** What the node did during one sampling interval. */

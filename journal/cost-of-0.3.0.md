@@ -1,13 +1,0 @@
-# A loss of LMTP throughput that did not repeat
-
-Three alternating runs at b2498e80 gave 6,355 deliveries/s (5,185 to 6,982) against 9,866 (7,894 to 14,026) for 0.2.0. That host's
-processors waited for a quarter to a half of the time that they ran. At 9c98126c, on a host where they waited for about 1%, the
-medians were 13,441 and 13,536. Whether the first result came from the host or from code that has changed since was not established.
-
-## At 67f6153c
-
-The same commands after the pending returns and the fairness of small emails gave the figures that docs/serving-performance.md now has. The client p99 during
-the undo rose from 37 to 62 ms, against 26 and 32 ms for 0.2.0 in the same runs. The cause was not sought. The host was less quiet: its virtual CPUs waited 7 to 72 s per run.
-
-The manual's figures are of a later measurement, at 2f41562f. The first run of 0.2.0 waited 250 s for virtual CPUs and the second of 0.3.0 213 s; the others waited 14 to 60 s.
-At 67f6153c the medians were, for 0.2.0 and 0.3.0: undo 1.02 and 0.97 s, p99 32 and 62 ms, loading 33,484 and 31,135 verbs/s, LMTP 13,734 and 12,215 deliveries/s.

@@ -1,267 +1,0 @@
-# Checking the promises under faults
-
-## Problem
-
-The product's own tests were written by those who wrote it, mostly in one process. The promises are about what real
-clients see while real processes fail. The checker was written from the promises and the manual, and landed before its
-author read any product source.
-
-## Decisions
-
-| Question | Chosen | Rejected, and why |
-| --- | --- | --- |
-| How to judge writes without a reply | One writer per mailbox, which abandons an email after such a write. An email's states are then the prefixes of one list. | A general linearizability search: exponential in the open writes, and it cannot name the broken promise. |
-| How to tell timelines apart | Each filter adds its number as a keyword. | Two alternating filters alone: a timeline two undos old looks current. |
-| Partitions | A network namespace per node, with nftables. | A TCP proxy: it acknowledges packets itself, so it hides retransmission backoff. |
-| Power loss on one machine | ext4 on a loop device, shut down without a flush. It also gives the full disk. | SIGKILL keeps the page cache and cannot find a missing sync; tmpfs has no sync at all. |
-| Landing a fault in a short phase | Choose the target and copy its disk first, start the phase, then inject. The state that is counted is the one read just before. | `undo pause`: no cutover is in flight then. It is used only where faults come from outside the runner. |
-
-## Bugs found
-
-None lost data or gave a wrong answer. Each left a replica, a shard or an undo stuck, or slow.
-
-| # | Fault | Symptom | Cause and fix |
-| --- | --- | --- | --- |
-| 1 | Full disk during `committing` | The undo waited for an operator. | A refused hold on a mailbox's writes counted as that mailbox's failure. A code review found it at the same time; 4cfcaf9 retries the hold. |
-| 2 | A 12 s one-way partition, on a busy machine | A replica never caught up. | While a learner is promoted, the library runs two replicators for it. Each checkpoint offer ended the other, which closed the files being copied, three times a second. A leader now makes one offer per node. |
-| 3 | Emptied or old disk, or `add-node`, with a leader change during the download | The same, in three of seven runs. | The library's copier removes from a map that it iterates, once it has kept a file that the next checkpoint lacks, and so threw on every later attempt. After any failure it also spent 2 s on each remaining file. `CheckpointDownload` replaces it. |
-| 4 | A damaged `__raft_snapshot_meta` | The replica failed to start every 10 s. | That file has no checksum. It is now compared with the manifest, and the replica is rebuilt from a peer. |
-| 5 | A full disk that stayed full | The shards that the node led refused all mail, although two replicas had space. | The leader now hands over. It was found by a mistake in the runner (below), and the runner now requires service while one node is still faulty. |
-| 6 | A restart at peak load | Shards paused for up to 14.4 s, seconds after the node was back. | It was handed its leaderships while still applying its log from the last checkpoint. Lag now includes unapplied entries, and such a replica campaigns last. |
-| 7 | A full disk, then a partition of another node | Two shards stopped until the partition ended. | The store's error surfaced late, and the rebuilt replica was fenced again, waiting for the node that was cut off. A replica whose log stayed open and complete now keeps its lifted fence. |
-
-For bug 2, the reader ids in the errors rose by three a second, which showed that the leader kept starting over. Several
-guesses about heartbeats and stale timers were wrong; the library's log at INFO showed the second peer id, `host:port:1`.
-Bug 2 has no unit test: it needs a transfer that outlasts a promotion.
-
-Bug 6, as the longest gap of any shard between a killed node's restart and the next trial:
-
-| | Trials | Median | Worst |
-| --- | --- | --- | --- |
-| Before | 15 | 3.5 s | 14.4 s |
-| After | 20 | 0.9 s | 2.1 s |
-
-What remains is a hand-over to a node whose processors are still busy with its other replicas and with compiling. Waiting
-until all of a node's replicas are current shortens it (`raft-round-cost.md`).
-
-## Mistakes in the runner
-
-- A power loss brought back the file that had filled a disk, because its deletion was not synced.
-- With 32 senders that each waited for their delivery, one failed shard soon blocked them all. The suite then missed the
-  seeded stale read in one of two runs. Deliveries now start in an open loop, and the suite has a second such partition.
-  It still finds that bug by only a few reads, since the deposed leader answers for under a second.
-- After a stuck undo the run ended without checking the record, so the missing sync showed only as that.
-- The first run on separate machines was void: the script that restarted nodes took a dead process for a live one.
-- In the first failover trial, the probe ran out of ports and measured itself (2.0 s).
-
-## Counts
-
-Faults in checked rounds, or up to a violation. Rounds that were cut short to move to a newer build are not counted.
-
-| Product | Faults | Undos | Runs that got stuck |
-| --- | --- | --- | --- |
-| 83a014e | 371 | 174 | 5: bugs 1, 3 (three times) and 4 |
-| 78ccb55 | 40, and 37 on separate machines | 20, and 30 | 0 |
-| With fixes 2 and 3 | 197 | 97 | 2: bug 4, and the runner's mistake that showed bug 5 |
-| f26e773, with fix 4; mostly disk faults | 253 | 124 | 0 |
-| With fix 5 | 216 | 109 | 1: bug 7 |
-| With fix 6 | 46 | 24 | 0 |
-
-With all seven fixes there were 376 faults and 180 undos at f283b94, and at d2390c1 391 faults and 194 undos on one machine
-and 86 faults and 60 undos on six.
-
-One run at d2390c1 still got stuck. A table file of one shard, shared with its checkpoint, was damaged on one node. The
-node restarted twice and was reported healthy, and noticed the damage 42 s later, 160 ms after a second node lost power.
-The damaged replica must not vote without its data, so the shard rightly waited for the second node, which the runner
-keeps off until service resumes. That round's record was not checked. The check was left as it is. A replica's files are
-now verified right after its start; the last section has the repeat of that seed.
-
-## A second reading of the checker
-
-It was made by someone who had written neither the product nor the checker. These checks could not fail, or not always:
-
-| Hole | Now |
-| --- | --- |
-| Any IMAP `NO` or `BAD` counted as a retryable refusal, so a server that rejected every write passed. | Only `NO [UNAVAILABLE]` does. |
-| A read that timed out or got `BYE` on an open session was retried without a record, so P6 never saw it. | It counts if the session had answered during that undo. |
-| Each email of a listing was judged alone. A code review found a `FETCH` that could show the new timeline and then the old one, which would have passed. | `ResponseOrderChecker` |
-| An outage of 2 minutes ended the run with its record unchecked. | The fault is removed, and the mailboxes are read and checked. |
-| `undo verify` could pass on no mailboxes, and a missing libfaketime made a clock fault a no-op. | Both are errors. |
-
-Folder verbs and purges fit the prefix model by belonging to one email: a folder is created for a single message, and a
-cancelled write is skipped from the cancelling undo's generation on. No second model was needed.
-
-Followers replay for a leader only while it has a backlog. Making one with verbs would take minutes per round, so the
-mailboxes are chosen by hash to share a shard, and the filter has body keys that cost a pass each. A counter in the product
-tells the runner when a follower is working. Waiting for it has a cost: 12 of 47 faults that were meant for a commit came
-after its end, and only 6 hit a follower that had accepted cutovers in it.
-
-### Bug 8: followers starved their leader
-
-With 400 body keys, the first suite run left a replay at 406 of 634 mailboxes after 2 minutes. One follower task held the
-rest of the queue and ran into the leader's 5 s timeout. The other follower then took the same mailboxes at once, so the
-leader's workers got a few per timeout. The first guess was that the filter was simply too slow for a busy machine, and
-the keys were cut to 40, which passed. That was wrong: thread dumps of another run showed that the whole replay needed
-only about 20 s of CPU time. A follower now waits ten times as long as its failed task took. The suite then passed with 400
-keys in every filter; one filter in four still has them. A task that has timed out still runs to its end on the follower.
-
-### Starved workers
-
-Seed 803 on four nodes failed `UNDO_COMPLETES_OR_ABORTS` before 531fea4: an undo took about 135 s, at a load average of
-about 150 on 32 cores and with elections that no fault had caused. It ended by itself, and its record was right. The suite
-failed the same way on that machine. The workers' nice value then went from 15 to 7, and the commit's budget from wall time
-to CPU time. The unchanged seed and the suite passed at 531fea4, at a load average of 100 to 160.
-
-### Seed 713 again
-
-At 531fea4, with the earlier workload, the seed passed: 26 faults and 12 undos. That is weak evidence, since a seed does
-not fix which file is damaged, and this time none of the three was a table file. A run of only damaged files (11) and power
-losses (16) passed too. The window is shorter, not closed: a second node can still fail before the scrub has read the damage.
-
-## Seeded bugs
-
-These runs were of 531fea4; the patches have since been [rebased](#release-020). Each run is `fault-tests/run suite`, and the last `campaign --minutes 1 --faults CUT_LINK`.
-The counts are messages in listings, not incidents.
-
-| Patch | Violations |
-| --- | --- |
-| [reply-before-fsync](seeded-bugs/reply-before-fsync.patch) | 14 `ACKNOWLEDGED_VERB_SURVIVES`, 7 `DELIVERED_EXACTLY_ONCE`, 164 `FOLDER_VERB_SURVIVES`, and eight other checks |
-| [stale-read](seeded-bugs/stale-read.patch) | 6 `READS_ARE_NEVER_STALE`, and three other checks |
-| [verb-applied-twice](seeded-bugs/verb-applied-twice.patch) | 638 `VERB_APPLIES_ONCE`, 577 `IDENTITY_IS_STABLE`, 1 `SERVICE_RESUMES` |
-| [cutover-lost](seeded-bugs/cutover-lost.patch) | 379,768 `TIMELINE_NEVER_REGRESSES`, 7,057 `ONE_NOTICE_PER_UNDO`, and five other checks |
-| [follower-conflict-dropped](seeded-bugs/follower-conflict-dropped.patch) | 10,146 `TIMELINE_NEVER_REGRESSES`, 598 `SHOWN_MESSAGE_SURVIVES`, and three other checks |
-
-## 531fea4 on separate machines
-
-The run was made later with the same harness and scripts, by the author of the undo scheduler, with a new random fault
-plan: 26 faults, 24 committed undos and no violation. Followers replayed 14,049 mailboxes and prepared 7,375 cutovers.
-
-## Closing the list of unchecked promises
-
-A third author, again working from the manual alone, extended the workload.
-
-| Question | Chosen | Rejected, and why |
-| --- | --- | --- |
-| How to judge a client's cache | Record it as a listing, so that the existing model judges it. | Comparing it with fresh reads before and after: a flag that is set and cleared between them makes a right cache look wrong. |
-| How to see a lost `IDLE` notification | The client leaves `IDLE` only after a change is reported, and compares with a second connection while it is silent. | Leaving `IDLE` on a timer: each `DONE` would hide the loss. |
-| Undos that do not cover all mail | A timeline maps each email to a set of filters, which has several only if the delivery overlaps a boundary of a repair. | Stopping the senders around each boundary, which is where the races are. |
-| Where those undos go in the suite | A second round. | The first round, as tried first: its slow filter then met about twice the mail, which leaves less margin to the timeout, and the later faults got other random draws. |
-
-### Bug 9: a retried admin request applied twice
-
-This is the first wrong answer that the checker has found, in the first run with `SETTING_SURVIVES`. A password change went
-to a node that was cut off, and its retry with the same idempotency key succeeded on another. Two later changes succeeded
-too. When the partition healed, 14 s after the first attempt, the current password was rejected. In another mailbox a
-removed quota came back. The first attempts had reached their shards late. Since e419d5b a shard remembers the keys.
-
-### Wrong expectations in the new checks
-
-- After a revert, purged messages appeared in Junk. That is rule 2: a client was shown them while the purge was cancelled.
-  The model now allows it.
-- Twice, a `QRESYNC` cache had old flags on a message that a cutover removed during that `SELECT`. Such a message gets no
-  `FETCH`, and its `VANISHED` is held back. The client now sends `NOOP`, and takes only `VANISHED` from the reply.
-
-### A reading of the second author's changes
-
-| Change | Effect | Now |
-| --- | --- | --- |
-| A failed read started at its session's last reply. | P6 missed a `NO` on a session that had been unused since before the undo. | Only a broken connection is backdated. |
-| A fault could wait for a follower until the commit had ended. | The suite's power loss of all nodes came after its commit, in the one run before this change. | It waits for a third of the commit, unless its target is the follower. |
-| Passwords became `SSHA256` hashes instead of `PLAIN`. | No check changed. | Costly hashes are listed as unchecked. |
-
-The other changes are as strict or stricter.
-
-## 20751fa on one machine
-
-Two suites and four campaigns passed, with 167 faults and 85 undos.
-
-The first run of seed 1002 ended after 16 faults with `SERVICE_RESUMES`: a frozen node shut down in order, without an
-error. In that second, the shell that had started the run in the background exited. A script without Mailrewind showed
-that the kernel then sends SIGHUP to a stopped process, and not to a running one. The run's record was right, and the seed
-then passed with 28 faults.
-
-Both suites took about 10 min 40 s, on eight cores that were mostly shared with a campaign and partly with a soak test. The
-slow replay took 95 s and 83 s of its 2 minutes. Half an hour before the first, the same harness took 4 min 9 s. The cause
-of the difference was not found, except for 88 s by which the wall clock jumped during the second. In `.ci/run` on 20 shared
-cores, the same code took 4 min 27 s, so it was not the product.
-
-On six separate machines, 20751fa passed 26 faults and 10 undos.
-
-## Release 0.2.0
-
-A fourth author, who wrote none of the product, extended the harness from the manual. The product's source was read to
-see which paths the workload reaches, and to seed bugs.
-
-| The harness missed | Because | Now |
-| --- | --- | --- |
-| Differential evaluation | Every filter added another keyword to all mail, so no verdict could be kept. | A sixth of the mail is unmarked. The senders are a fifth faster, so marked mail is as frequent as before. |
-| Staged cutovers | No mailbox was sure to have over 2,048 changes. | One has 4,000 emails and a constant writer. |
-| Dormant mailboxes | Nearly all had mail before the first undo. | 600 get their first email one after another. |
-| Repair in place, and damaged replay segments | Files were damaged only on stopped nodes, one at a time. | `DAMAGED_BODIES` and `DAMAGED_REPLAY_SEGMENTS` |
-| Misfiled mail that is lost after any single `\Seen` | The model accepted that as opening. | Clients record body fetches, and the model applies rule 6 with 100 ms of tolerance. |
-| An upgrade during a replay or a commit | The model had only version 2 of the rules. | Each undo records its version. |
-
-The seeded `edited-test-ignored` passed at first. The edited test followed the inserted rules, so the comparison of the
-scripts treated it as inserted too. It now precedes them. `verb-applied-twice` passed `suite` in its one run; a round of
-kills, freezes and flapping finds it. Those two ran on f5abd313, and the other eleven on cdeca32a. All apply to 7b21a996.
-
-`suite` took 247 s and 208 s with the additions, and about 4 minutes before, each on another 8-core virtual machine.
-
-| Product | Runs | Result |
-| --- | --- | --- |
-| 21e70c4e, earlier workload | `suite`, `control`, `upgrade`, 2 campaigns | No violation |
-| cdeca32a | `suite`, 3 upgrades, 3 campaigns | No violation |
-| f5abd313 | 6 campaigns, 132 faults | No violation |
-| 7b21a996 | Upgrades with seeds 1 to 6; campaigns 2048 to 2051 and 2062 to 2070; `observe` 2076 | Bugs 10 and 11 |
-
-Seeds 2064 and 2068 had 4 and 5 storage nodes. Four seeds had a subset of the faults:
-
-| Seed | `--faults` |
-| --- | --- |
-| 2050 | `CONCURRENT_FAULTS,READ_ERRORS,HUNG_DISK,SLOW_DISK,DAMAGE_WITH_DEMOTION` |
-| 2051 | `CLOCK_SKEW,LARGE_CLOCK_SKEW,SLOW_NODE,FULL_DISK` |
-| 2069 | `POWER_LOSS,CLUSTER_POWER_LOSS,OLD_DISK,EMPTY_DISK,CORRUPT_FILE,DAMAGED_BODIES` |
-| 2070 | `KILL,FREEZE,SPLIT,DAMAGED_REPLAY_SEGMENTS,CONCURRENT_FAULTS` |
-
-### Bug 10: a rebuild kept too much of a file
-
-In seeds 2062 and 2065, a node had read errors 15 s and 12 s after a peer had lost its disk. One of its replicas downloaded
-a checkpoint, and then failed every start on a missing table file, although every checksum matched.
-
-A rebuild reuses each old file that starts with the peer's file of that name, which suits body segments. The explanation
-that fits the logs and the files' times is that the peer still held the checkpoint that it had copied from this node. The
-node's own RocksDB `MANIFEST` then starts with the peer's, and goes on to name later table files. A longer file is now
-replaced by a copy of its prefix; truncating it would also shorten its other hard links.
-
-Each failed start also leaves a directory of hard links, until the process restarts.
-
-### Bug 11: a replica out of service could not repair a body
-
-In seed 2069, bodies were damaged on one node, a segment file on a second 12 s later, and the third lost power 7 s after
-that. An undo met a damaged body on the first, which took that replica out of service. Its request for a proof made the
-second find its own damage. That the shard stops here is documented, and the scrub had not had time: it repairs one value
-per replica every 3 s.
-
-The shard stayed stopped when the third node returned, because that one was behind. Both others tried to repair their
-values every 3 s, but a replica that is out of service listed no peers to ask. It now asks the replicas that it last knew.
-
-With both fixes, seeds 2062, 2065 and 2069 passed 2, 3 and 3 rounds, which include the rounds that had failed.
-
-## The three violations of the candidate for 0.2.0 (7b21a996)
-
-No checked record has a lost, repeated, stale or otherwise wrong answer, and no log has a checksum mismatch between
-replicas or a halted replica. All three violations are of `SERVICE_RESUMES`:
-
-| Runs | Defect | Fixed in |
-| --- | --- | --- |
-| 2 | A replica that is rebuilt from a peer, which has just been rebuilt from it, never opens. Its shard serves on two replicas. | `e99fdd35` |
-| 1 | Two replicas have damaged bodies while the third is down. The shard stays stopped after the third returns, so that round's record could not be checked. | `d23da8c6` |
-
-With both fixes, those three seeds passed 90 faults and 40 undos. The other runs were not repeated. A seed does not fix the
-timing, so the main evidence for each fix is a unit test that fails without it.
-
-## An unexplained pause during the work on 0.3.0
-
-One run of `campaign --seed 7 --minutes 1 --faults FORCED_RECOVERY,DAMAGED_LOG_TAIL_WITH_RESUME` logged nothing for 68 s after its
-twelfth fault, a damaged log tail, and was then ended by an outer timeout. The nodes' logs were not kept. A second run passed its 13
-faults, none of which took over 23 s. That does not explain the first.
