@@ -48,7 +48,7 @@ import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.raft.node.JRaftNode;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;

@@ -44,7 +44,7 @@ import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.raft.node.JRaftNode;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcServer;

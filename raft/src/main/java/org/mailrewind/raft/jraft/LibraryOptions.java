@@ -1,5 +1,6 @@
 package org.mailrewind.raft.jraft;
 
+import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -11,14 +12,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The library's settings for one replica, and its link to the adapter's storage and transport. */
-final class LibraryOptions extends NodeOptions {
+public final class LibraryOptions extends NodeOptions {
     /** Per replica; at this bound the 24 replicas of a typical node take at most 3/8 of the heap. */
-    static final long MAX_UNAPPLIED_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 32L << 20);
+    public static final long MAX_UNAPPLIED_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 32L << 20);
 
-    /** Above {@link Proposals#MAX_PENDING_COUNT}, so that publishing to the library's queues never blocks. */
+    /** Above {@code Proposals.MAX_PENDING_COUNT}, so that publishing to the library's queues never blocks. */
     private static final int QUEUE_CAPACITY = 2048;
     /** The library's heartbeats (every 312 ms) only carry the commit index to idle followers and pace its retries. */
     private static final int HEARTBEATS_PER_TIMEOUT = 16;
@@ -28,15 +30,15 @@ final class LibraryOptions extends NodeOptions {
 
     private static final Duration CHECKPOINT_TRANSFER_TIMEOUT = Duration.ofHours(24);
 
-    private final OutboundMessages outbound;
+    private final MessageSender outbound;
     private final Path checkpointDirectory;
 
-    LibraryOptions(
+    public LibraryOptions(
             List<NodeAddress> initialVoters,
-            StateMachineDriver<?, ?> driver,
+            StateMachine driver,
             Runnable installLogManager,
             RaftMetaStorage voteStorage,
-            OutboundMessages outbound,
+            MessageSender outbound,
             Path checkpointDirectory,
             SnapshotStorage checkpointStorage) {
         this.outbound = outbound;
@@ -84,7 +86,7 @@ final class LibraryOptions extends NodeOptions {
         return checkpointDirectory.toString();
     }
 
-    OutboundMessages getOutboundMessages() {
+    MessageSender getMessageSender() {
         return outbound;
     }
 }

@@ -29,43 +29,43 @@ import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.rpc.TrafficClass;
 
 /** The RPC methods of the Raft layer: the library's messages, and those of {@code raft.proto}. */
-final class LibraryProtocol {
-    static final RpcMethod<AppendEntriesRequest, AppendEntriesResponse> APPEND_ENTRIES = new RpcMethod<>(
+public final class LibraryProtocol {
+    public static final RpcMethod<AppendEntriesRequest, AppendEntriesResponse> APPEND_ENTRIES = new RpcMethod<>(
             "raft.AppendEntries",
             AppendEntriesRequest.parser(),
             new NonMergingParser<>(AppendEntriesResponse.parser(), AppendEntriesResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.REPLICATION);
-    static final RpcMethod<RequestVoteRequest, RequestVoteResponse> REQUEST_VOTE = new RpcMethod<>(
+    public static final RpcMethod<RequestVoteRequest, RequestVoteResponse> REQUEST_VOTE = new RpcMethod<>(
             "raft.RequestVote",
             RequestVoteRequest.parser(),
             new NonMergingParser<>(RequestVoteResponse.parser(), RequestVoteResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.CONTROL);
-    static final RpcMethod<TimeoutNowRequest, TimeoutNowResponse> TIMEOUT_NOW = new RpcMethod<>(
+    public static final RpcMethod<TimeoutNowRequest, TimeoutNowResponse> TIMEOUT_NOW = new RpcMethod<>(
             "raft.TimeoutNow",
             TimeoutNowRequest.parser(),
             new NonMergingParser<>(TimeoutNowResponse.parser(), TimeoutNowResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.CONTROL);
-    static final RpcMethod<InstallSnapshotRequest, InstallSnapshotResponse> INSTALL_CHECKPOINT = new RpcMethod<>(
+    public static final RpcMethod<InstallSnapshotRequest, InstallSnapshotResponse> INSTALL_CHECKPOINT = new RpcMethod<>(
             "raft.InstallCheckpoint",
             new NonMergingParser<>(InstallSnapshotRequest.parser(), InstallSnapshotRequest.META_FIELD_NUMBER),
             new NonMergingParser<>(
                     InstallSnapshotResponse.parser(), InstallSnapshotResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.BULK);
-    static final RpcMethod<GetFileRequest, GetFileResponse> GET_FILE = new RpcMethod<>(
+    public static final RpcMethod<GetFileRequest, GetFileResponse> GET_FILE = new RpcMethod<>(
             "raft.GetFile",
             GetFileRequest.parser(),
             new NonMergingParser<>(GetFileResponse.parser(), GetFileResponse.ERRORRESPONSE_FIELD_NUMBER),
             TrafficClass.BULK);
-    static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT = new RpcMethod<>(
+    public static final RpcMethod<HeartbeatRequest, HeartbeatResponse> HEARTBEAT = new RpcMethod<>(
             "raft.Heartbeat", HeartbeatRequest.parser(), HeartbeatResponse.parser(), TrafficClass.CONTROL);
-    static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+    public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
             new RpcMethod<>("raft.Probe", ProbeRequest.parser(), ProbeResponse.parser(), TrafficClass.CONTROL);
-    static final RpcMethod<VerifyCheckpointRequest, Empty> VERIFY_CHECKPOINT = new RpcMethod<>(
+    public static final RpcMethod<VerifyCheckpointRequest, Empty> VERIFY_CHECKPOINT = new RpcMethod<>(
             "raft.VerifyCheckpoint", VerifyCheckpointRequest.parser(), Empty.parser(), TrafficClass.CONTROL);
 
     private LibraryProtocol() {}
 
-    static ErrorResponse createError(RaftError error, String message) {
+    public static ErrorResponse createError(RaftError error, String message) {
         return ErrorResponse.newBuilder()
                 .setErrorCode(error.getNumber())
                 .setErrorMsg(message)
@@ -73,7 +73,7 @@ final class LibraryProtocol {
     }
 
     /** Returns {@code response} as the method's response type; an error goes into the field reserved for it. */
-    static <R extends Message> R toResponse(Message response, Class<R> type) {
+    public static <R extends Message> R toResponse(Message response, Class<R> type) {
         if (type.isInstance(response)) {
             return type.cast(response);
         }
@@ -107,7 +107,7 @@ final class LibraryProtocol {
     }
 
     /** Returns the callback through which the library answers a request later. */
-    static RpcRequestClosure createClosure(Consumer<Message> responseConsumer) {
+    public static RpcRequestClosure createClosure(Consumer<Message> responseConsumer) {
         return new RpcRequestClosure(new RpcContext() {
             @Override
             public void sendResponse(Object response) {

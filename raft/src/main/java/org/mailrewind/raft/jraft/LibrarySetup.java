@@ -5,13 +5,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 
 /** The library's process-wide options, which it reads when its classes load. */
-final class LibrarySetup {
+public final class LibrarySetup {
     /** The payload of one checkpoint transfer RPC. */
-    static final int TRANSFER_CHUNK_BYTES = 1 << 20;
+    public static final int TRANSFER_CHUNK_BYTES = 1 << 20;
 
     private LibrarySetup() {}
 
-    static void initialize() {
+    public static void initialize() {
         // Sizes the library's own pools, which carry only timer events here.
         System.setProperty("jraft.available_processors", "2");
         System.setProperty("jraft.byte_buf.size", Integer.toString(TRANSFER_CHUNK_BYTES));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * it also stays, up to {@link #RETAINED_BYTES}, until the slower follower has it. Not thread-safe.
  */
 final class LogTail {
-    /** Several times {@link ReplicationPacer#MAX_DEFERRED_BYTES}, so that deferred entries need no disk read. */
+    /** Several times {@code ReplicationPacer.MAX_DEFERRED_BYTES}, so that deferred entries need no disk read. */
     static final long RETAINED_BYTES = 1 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;

@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -42,8 +43,8 @@ import org.mailrewind.rpc.NodeAddress;
  *
  * <p>The getters take no lock that is held during disk I/O. The other methods may block.
  */
-final class PatchedNodeImpl extends NodeImpl {
-    /** The library's own timeout is only a backstop: {@link Elector} and {@link Leadership} act much earlier. */
+public final class PatchedNodeImpl extends NodeImpl {
+    /** The library's own timeout is only a backstop: {@code Elector} and {@code Leadership} act much earlier. */
     static final int TIMEOUT_MILLIS = 5000;
 
     private static final VarHandle TERM = findField("currTerm", long.class);
@@ -70,7 +71,7 @@ final class PatchedNodeImpl extends NodeImpl {
     /** The library releases its lock during a campaign, and throws if a second one has stepped down meanwhile. */
     private final Object campaignLock = new Object();
 
-    PatchedNodeImpl(String groupId, NodeAddress address) {
+    public PatchedNodeImpl(String groupId, NodeAddress address) {
         super(groupId, Membership.toPeerId(address));
     }
 
@@ -107,39 +108,39 @@ final class PatchedNodeImpl extends NodeImpl {
                 "unsupported SOFAJRaft version: " + owner.getName() + " lacks the member " + member, cause);
     }
 
-    long getTerm() {
+    public long getTerm() {
         return (long) TERM.getVolatile(this);
     }
 
     /** Returns the term that this replica has won and still leads, or 0. */
-    long getLeaderTerm() {
+    public long getLeaderTerm() {
         long term = getTerm();
         State state = getNodeState();
         return (state == State.STATE_LEADER || state == State.STATE_TRANSFERRING) && getTerm() == term ? term : 0;
     }
 
-    LogPosition getLastEntry() {
+    public LogPosition getLastEntry() {
         LogId id = getLogManager().getLastLogId(false);
         return new LogPosition(id.getTerm(), id.getIndex());
     }
 
-    long getLastIndex() {
+    public long getLastIndex() {
         return getLogManager().getLastLogIndex();
     }
 
-    long getCheckpointIndex() {
+    public long getCheckpointIndex() {
         return getLogManager().getCheckpointIndex();
     }
 
-    void truncateLogPrefix(long firstIndexKept) {
+    public void truncateLogPrefix(long firstIndexKept) {
         getLogManager().truncatePrefix(firstIndexKept);
     }
 
-    long countUnappliedEntries() {
+    public long countUnappliedEntries() {
         return Math.max(0, getLastIndex() - getFsmCaller().getLastAppliedIndex());
     }
 
-    long getCommitIndex() {
+    public long getCommitIndex() {
         return getBallotBox().getLastCommittedIndex();
     }
 
@@ -147,21 +148,21 @@ final class PatchedNodeImpl extends NodeImpl {
         return (BallotBox) BALLOT_BOX.get(this);
     }
 
-    FSMCaller getFsmCaller() {
+    public FSMCaller getFsmCaller() {
         return (FSMCaller) FSM_CALLER.get(this);
     }
 
-    WalLogManager getLogManager() {
+    public WalLogManager getLogManager() {
         return (WalLogManager) (LogManager) LOG_MANAGER.get(this);
     }
 
     /** Replaces the log manager that {@link #init} has just created. */
-    void installLogManager(WalLogManager manager) {
+    public void installLogManager(WalLogManager manager) {
         LOG_MANAGER.set(this, (LogManager) manager);
     }
 
     /** Returns the peer of the replicator that {@code replicatorId} locks. */
-    static Endpoint getReplicatorEndpoint(Object replicatorId) {
+    public static Endpoint getReplicatorEndpoint(Object replicatorId) {
         Replicator replicator = (Replicator) ((ThreadId) replicatorId).getData();
         return ((ReplicatorOptions) REPLICATOR_OPTIONS.get(replicator))
                 .getPeerId()
@@ -178,7 +179,7 @@ final class PatchedNodeImpl extends NodeImpl {
         }
     }
 
-    boolean isLockAvailable() {
+    public boolean isLockAvailable() {
         boolean locked = tryLockBriefly(readLock);
         if (locked) {
             readLock.unlock();
@@ -187,7 +188,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Runs {@code handler} only if it cannot block: this replica already follows the sender of {@code request}. */
-    boolean tryRunAsFollower(AppendEntriesRequest request, Runnable handler) {
+    public boolean tryRunAsFollower(AppendEntriesRequest request, Runnable handler) {
         if (!tryLockBriefly(writeLock)) {
             return false;
         }
@@ -206,7 +207,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Like {@link #appendCommand}, but returns false instead of blocking. */
-    boolean tryAppendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
+    public boolean tryAppendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
         if (!tryLockBriefly(writeLock)) {
             return false;
         }
@@ -218,7 +219,7 @@ final class PatchedNodeImpl extends NodeImpl {
      * Does on the calling thread what {@link #apply} leaves to a thread of the library. The state machine gets {@code
      * done} with the entry; the library runs it if the entry's outcome becomes unknown.
      */
-    void appendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
+    public void appendCommand(ByteBuffer command, long term, Closure done, Consumer<Reason> onRefusal) {
         writeLock.lock();
         appendAndUnlock(command, term, done, onRefusal);
     }
@@ -262,7 +263,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Returns the configuration of the latest entry in the log, committed or not. */
-    Membership getMembership() {
+    public Membership getMembership() {
         ConfigurationEntry entry = Objects.requireNonNull(
                 getLogManager().checkAndSetConfiguration((ConfigurationEntry) CONFIGURATION.getVolatile(this)));
         CachedMembership cached = cachedMembership;
@@ -274,13 +275,13 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Returns the configuration at the commit index. Only a leader's commit index is current. */
-    Membership getCommittedMembership() {
+    public Membership getCommittedMembership() {
         ConfigurationEntry entry = getLogManager().getConfiguration(getCommitIndex());
         return entry.isEmpty() ? getMembership() : Membership.from(entry);
     }
 
     /** Becomes a follower in {@code term}, unless the current term is higher. */
-    void stepDownTo(long term, String reason) {
+    public void stepDownTo(long term, String reason) {
         try {
             INCREASE_TERM.invoke(this, term, new Status(RaftError.EHIGHERTERMRESPONSE, reason));
         } catch (Throwable e) {
@@ -289,7 +290,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Campaigns in the term after {@code term}, unless this replica leads or has seen a higher term. */
-    void campaignAfter(long term) {
+    public void campaignAfter(long term) {
         synchronized (campaignLock) {
             startCampaign(term);
         }
@@ -315,7 +316,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Starts a configuration change, provided that this replica still leads {@code term}. */
-    void changeMembership(long term, Membership membership, Closure done) {
+    public void changeMembership(long term, Membership membership, Closure done) {
         writeLock.lock();
         try {
             if (getLeaderTerm() == term) {
@@ -332,7 +333,7 @@ final class PatchedNodeImpl extends NodeImpl {
      * Lets a change to {@code membership} proceed if its new voters have caught up. The library tests that only when a
      * response arrives, so in an idle group it waits forever if the last one arrived before it began to wait.
      */
-    void recheckCatchUp(Membership membership) {
+    public void recheckCatchUp(Membership membership) {
         for (PeerId voter : membership.toConfiguration().getPeers()) {
             ThreadId id = ((ReplicatorGroup) REPLICATOR_GROUP.get(this)).getReplicator(voter);
             if (id != null && id.lock() instanceof Replicator replicator) {
@@ -350,7 +351,7 @@ final class PatchedNodeImpl extends NodeImpl {
     }
 
     /** Replaces the configuration in memory; it is logged when this replica next becomes the leader. */
-    Status overrideMembership(Membership membership) {
+    public Status overrideMembership(Membership membership) {
         Status status = resetPeers(membership.toConfiguration());
         cachedMembership = null;
         return status;

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.concurrent.Workers;
 
 /** Runs all of the library's timers on one thread. Its own timer wheels wake up every millisecond, even when idle. */
 @SPI(priority = 1)

@@ -10,18 +10,19 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.WalEntry;
 
 /** Converts between the library's entries and those of a {@link GroupLog}, and reports damage. */
-final class StoredEntries {
+public final class StoredEntries {
     private static final LogEntryCodecFactory CONTROL_CODEC = LogEntryV2CodecFactory.getInstance();
 
     private final GroupLog log;
     private final RecoveryAction.Trigger trigger;
 
-    StoredEntries(GroupLog log, RecoveryAction.Trigger trigger) {
+    public StoredEntries(GroupLog log, RecoveryAction.Trigger trigger) {
         this.log = log;
         this.trigger = trigger;
     }
@@ -39,7 +40,7 @@ final class StoredEntries {
         }
     }
 
-    void reportReadFailure(IOException failure) {
+    public void reportReadFailure(IOException failure) {
         trigger.fail(
                 failure instanceof DamagedLogException ? RecoveryAction.REPAIR_LOG : RecoveryAction.RESTART, failure);
     }

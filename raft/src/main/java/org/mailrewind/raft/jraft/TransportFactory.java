@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces the library's transport. Inbound messages reach it through {@link InboundMessages} instead of a server. */
+/** Replaces the library's transport. Inbound messages reach it through {@code InboundMessages} instead of a server. */
 @SPI(priority = 1)
 public final class TransportFactory implements RaftRpcFactory {
     @Override
@@ -31,11 +31,11 @@ public final class TransportFactory implements RaftRpcFactory {
 
     /** Reports every peer as connected, so that the library never blocks on a connection attempt. */
     private static final class LibraryClient implements RpcClient {
-        private @Nullable OutboundMessages outbound;
+        private @Nullable MessageSender outbound;
 
         @Override
         public boolean init(RpcOptions options) {
-            outbound = ((LibraryOptions) options).getOutboundMessages();
+            outbound = ((LibraryOptions) options).getMessageSender();
             return true;
         }
 

@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.concurrent.GroupExecutor;
+import org.mailrewind.raft.disk.DiskOperation;
+import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.LogWriter;
 
@@ -29,9 +32,9 @@ import org.mailrewind.raft.wal.LogWriter;
  * every sync. A change takes effect in memory at once, and reaches the disk in order through the node's {@link
  * LogWriter}. The monitor is never held during I/O or a callback; only {@link #getEntry} reads the disk.
  */
-final class WalLogManager implements LogManager {
+public final class WalLogManager implements LogManager {
     /** The rest of the replica. No method may block. */
-    interface Listener {
+    public interface Listener {
         /** Runs a callback that takes the library's lock. */
         void runCallback(Runnable callback);
 
@@ -42,7 +45,7 @@ final class WalLogManager implements LogManager {
     }
 
     /** A replicator that has sent all entries up to {@code lastIndex}. */
-    record Waiter(long lastIndex, NewLogCallback callback, Object replicatorId) implements Runnable {
+    public record Waiter(long lastIndex, NewLogCallback callback, Object replicatorId) implements Runnable {
         @Override
         public void run() {
             callback.onNewLog(replicatorId, RaftError.SUCCESS.getNumber());
@@ -73,7 +76,7 @@ final class WalLogManager implements LogManager {
     /** Confined to the writer's thread. After a failure, later changes would apply to the wrong log. */
     private @Nullable Exception writeFailure;
 
-    WalLogManager(
+    public WalLogManager(
             GroupLog log,
             StoredEntries stored,
             LogWriter writer,
@@ -236,7 +239,7 @@ final class WalLogManager implements LogManager {
     }
 
     /** Returns a lower bound on the last index that is both committed and synced. */
-    long getStoredIndex() {
+    public long getStoredIndex() {
         long committedIndex = commitIndex.getAsLong();
         return Math.min(committedIndex, durableIndex);
     }
@@ -247,7 +250,7 @@ final class WalLogManager implements LogManager {
     }
 
     /** Returns whether the checkpoint includes entry {@code index}, and its term is no longer known. */
-    synchronized boolean isCompacted(long index) {
+    public synchronized boolean isCompacted(long index) {
         return index < checkpointId.getIndex() && getTerm(index) == 0;
     }
 
@@ -316,13 +319,13 @@ final class WalLogManager implements LogManager {
     }
 
     /** Every follower that responds holds the entries up to {@code index}. */
-    synchronized void setReplicatedIndex(long index) {
+    public synchronized void setReplicatedIndex(long index) {
         replicatedIndex = index;
         tail.evict(appliedIndex, replicatedIndex);
     }
 
     /** Returns whether the entries after {@code index} can be read without the disk. */
-    synchronized boolean isInMemoryAfter(long index) {
+    public synchronized boolean isInMemoryAfter(long index) {
         return index == lastIndex || tail.find(index + 1) != null;
     }
 

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.integrity.RecoveryAction;
+import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -19,7 +21,7 @@ import org.mailrewind.rpc.NodeAddress;
  * <p>A replica that meets a later {@linkplain Epochs epoch} may hold committed entries that the group no longer has, so
  * it must not enter it with its data.
  */
-final class WalVoteStorage implements RaftMetaStorage {
+public final class WalVoteStorage implements RaftMetaStorage {
 
     private final GroupLog log;
     private final PeerId self;
@@ -33,7 +35,7 @@ final class WalVoteStorage implements RaftMetaStorage {
      *
      * @param dataTerm the term of the replica's last entry, or -1 if it holds no data at all
      */
-    WalVoteStorage(
+    public WalVoteStorage(
             GroupLog log,
             NodeAddress self,
             LongPredicate mayCampaign,
@@ -47,7 +49,7 @@ final class WalVoteStorage implements RaftMetaStorage {
     }
 
     /** Permits this replica to enter the epoch after that of {@code term} with its data; returns its first term. */
-    long startEpochAfter(long term) {
+    public long startEpochAfter(long term) {
         long firstTerm = Epochs.createFirstTerm(term);
         forcedTerm = firstTerm;
         return firstTerm;

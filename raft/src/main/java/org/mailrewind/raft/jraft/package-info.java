@@ -1,5 +1,5 @@
 /**
- * The implementation of {@link org.mailrewind.raft.RaftNode} on SOFAJRaft. The library replicates the log, counts votes
- * and changes configurations; this package supplies its storage and transport, and decides when to campaign.
+ * The adapter for SOFAJRaft. The library replicates the log, counts votes and changes configurations; this package
+ * supplies its storage, timers and transport.
  */
 package org.mailrewind.raft.jraft;

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.raft.concurrent.GroupExecutor;
+import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.RuntimeRecord;

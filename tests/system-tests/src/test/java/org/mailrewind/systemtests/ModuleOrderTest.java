@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.linesOf;
@@ -51,6 +52,14 @@ class ModuleOrderTest {
     @Test
     void protocolModulesReachShardsOnlyThroughTheClient() {
         forbidDependencies(List.of("imap", "smtp"), List.of("coordinator", "shard", "store", "raft", "replay"));
+    }
+
+    @Test
+    void raftPackagesHaveNoCycles() {
+        slices().matching("org.mailrewind.(raft).(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
     }
 
     @Test

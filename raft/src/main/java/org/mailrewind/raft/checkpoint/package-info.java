@@ -1,0 +1,2 @@
+/** A replica's directory, and the scheduling, verification and download of its checkpoints. */
+package org.mailrewind.raft.checkpoint;

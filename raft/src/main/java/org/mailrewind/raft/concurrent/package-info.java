@@ -1,0 +1,2 @@
+/** The threads and the tick period that all replicas of a process share. */
+package org.mailrewind.raft.concurrent;

@@ -1,0 +1,630 @@
+package org.mailrewind.raft.election;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.concurrent.Ticks;
+import org.mailrewind.raft.concurrent.Workers;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.integrity.HistoryGuard;
+import org.mailrewind.raft.integrity.StoredIndexes;
+import org.mailrewind.raft.jraft.LibraryProtocol;
+import org.mailrewind.raft.jraft.PatchedNodeImpl;
+import org.mailrewind.raft.membership.Membership;
+import org.mailrewind.raft.proto.IndexesByNode;
+import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.replication.NodeContext;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcException;
+
+/**
+ * Decides when a replica campaigns and whom it may support: failure detection, the pre-vote and the {@link
+ * RecoveryFence}. One message, the probe, serves all three. No method blocks.
+ */
+public final class Elector {
+    /** After this many ticks without a heartbeat a follower starts probing, which exposes a dead leader process. */
+    private static final int SUSPICION_TICKS = 3;
+
+    /** Keeps the connections to the voters open, so that their end is noticed and an election needs no handshake. */
+    private static final int KEEPALIVE_PROBING_TICKS = 100;
+
+    /** A leader is steady once it has led for this long without a silence of {@link #SUSPICION_TICKS}. */
+    private static final int STEADY_LEADER_TICKS = 50;
+    /** The share of the election timeout for which a steady leader may be silent (journal/design/failover.md). */
+    private static final int STEADY_TIMEOUT_PERCENT = 80;
+
+    /** The voters notice a leader's loss at slightly different times, so at first a refused pre-vote is soon repeated. */
+    private static final int RAPID_PROBING_TICKS = 3;
+
+    private static final long RAPID_PROBING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int GRANT_LIFETIME_TICKS = 3;
+    private static final int TICKS_PER_RANK = 2;
+    /** A first election loads classes and opens connections. */
+    private static final int TICKS_PER_RANK_AT_START = 5;
+
+    /** A replica with more unapplied entries, as after a restart, would take seconds to serve as the leader. */
+    private static final long MAX_PREFERRED_UNAPPLIED_ENTRIES = 1000;
+
+    private static final int MAX_BACKOFF_FACTOR = 8;
+    /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
+    private static final int EAGER_PROBING_TICKS = 50;
+
+    private static final int SLOW_PROBING_TICKS = 10;
+    private static final int MAX_CONTACT_COUNT = 16;
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The fields of a {@link ReplicaReport} that the library does not know. */
+    public record StorageState(
+            boolean incomplete,
+            LogPosition discardedEntry,
+            LogPosition committedEntry,
+            boolean startedEmpty,
+            IndexesByNode storedIndexes) {}
+
+    private final NodeContext context;
+    private final PatchedNodeImpl node;
+    private final BooleanSupplier storageAllowsCampaign;
+    private final Supplier<StorageState> storageState;
+    private final HistoryGuard historyGuard;
+    private final EmptiedPeers emptiedPeers;
+    /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
+    private final Set<NodeAddress> contacts = new LinkedHashSet<>();
+
+    private final Set<NodeAddress> probesInFlight = new HashSet<>();
+    private final Map<NodeAddress, Long> grantTicks = new HashMap<>();
+
+    /** The voters that campaign before this replica, less those whose log has turned out to be behind its own. */
+    private final Set<NodeAddress> precedingVoters = new HashSet<>();
+
+    private volatile RecoveryFence fence;
+    private volatile @Nullable NodeAddress leader;
+    private volatile boolean retired;
+    private long tick;
+    private long lastHeartbeatTick = -SUSPICION_TICKS;
+    private long lastHeartbeatNanos = System.nanoTime();
+    private long steadyLeaderTick;
+    private long rapidProbingEndTick;
+    private long lastActivityTick;
+    private long earliestCampaignTick;
+    private long rankDeadlineTick;
+    /** Until then an election is under way, and supporting another candidate would only depose its winner. */
+    private long earliestGrantTick;
+
+    private long highestTerm;
+    private boolean termsSkipped;
+    private int failedCampaignCount;
+
+    public Elector(
+            NodeContext context,
+            PatchedNodeImpl node,
+            BooleanSupplier storageAllowsCampaign,
+            Supplier<StorageState> storageState,
+            HistoryGuard historyGuard,
+            boolean continuous) {
+        this.historyGuard = historyGuard;
+        this.emptiedPeers = new EmptiedPeers(context.address());
+        this.storageState = storageState;
+        this.context = context;
+        this.node = node;
+        this.storageAllowsCampaign = storageAllowsCampaign;
+        this.fence = RecoveryFence.raise(context.address(), continuous);
+    }
+
+    public RecoveryFence getFence() {
+        return fence;
+    }
+
+    /** Returns the other node whose heartbeats are arriving. */
+    @Nullable
+    public NodeAddress getRemoteLeader() {
+        return leader;
+    }
+
+    public synchronized long getHighestTerm() {
+        return Math.max(
+                Math.max(highestTerm, fence.getTermFloor()),
+                Math.max(node.getTerm(), node.getLastEntry().term()));
+    }
+
+    /** See {@link HistoryGuard#admitTerm}. */
+    public boolean admitTerm(long term, boolean senderLeads) {
+        return term == node.getTerm() || historyGuard.admitTerm(getHighestTerm(), fence.lifted(), term, senderLeads);
+    }
+
+    public List<NodeAddress> listAwaitedVoters() {
+        return fence.listAwaitedVoters(createOwnReport());
+    }
+
+    /** See {@link RaftGroup#isIncomplete}. */
+    public boolean isIncomplete() {
+        ReplicaReport own = createOwnReport();
+        return own.incomplete() || fence.isProvenRestored(context.address(), own);
+    }
+
+    /** Returns why the fence stays, or no pre-vote counts, although no voter is missing, in words for an operator. */
+    public Optional<String> findFenceObstacle() {
+        RecoveryFence current = fence;
+        if (current.lifted()) {
+            return findEmptiedPeersObstacle();
+        }
+        ReplicaReport own = createOwnReport();
+        List<NodeAddress> awaited = current.listAwaitedVoters(own);
+        if (!awaited.isEmpty()) {
+            return current.findNewestVoters(own).equals(List.of(context.address()))
+                    ? Optional.of("it was the only voter, and cannot tell whether its disk is current until " + awaited
+                            + " answer; start them, or run `cluster resume` if this disk was not restored from a copy")
+                    : Optional.empty();
+        }
+        if (current.findNewestVoters(own).isEmpty()
+                && !own.hosts().isEmpty()
+                && own.hosts().stream()
+                        .allMatch(host -> host.equals(context.address())
+                                || current.reports().containsKey(host))) {
+            return Optional.of(
+                    "no host of the group has its data; restore one of their disks, or see `cluster force-recover`");
+        }
+        List<NodeAddress> emptied = current.listEmptiedQuorum(own);
+        if (!emptied.isEmpty() && current.floors() == null) {
+            return Optional.of(describeEmptiedVoters(emptied));
+        }
+        return Optional.empty();
+    }
+
+    private static String describeEmptiedVoters(List<NodeAddress> voters) {
+        return "the voters " + voters + " have all lost their data or were restored from copies, and"
+                + " may have held acknowledged writes that no other replica has; put one of their original disks"
+                + " back, or see `cluster force-recover`";
+    }
+
+    private synchronized Optional<String> findEmptiedPeersObstacle() {
+        List<NodeAddress> emptied =
+                emptiedPeers.listEmptiedVoters(node.getMembership().listAllVoters());
+        return emptied.size() > 1 && storageState.get().committedEntry().index() > 0
+                ? Optional.of(describeEmptiedVoters(emptied))
+                : Optional.empty();
+    }
+
+    /** Stops campaigning for good, because the replica is about to stop. */
+    public void retire() {
+        retired = true;
+    }
+
+    public synchronized void adoptFence(RecoveryFence earlierFence) {
+        fence = earlierFence;
+    }
+
+    public synchronized void overrideFence() {
+        fence = fence.override();
+        leader = null;
+    }
+
+    /** See {@link RaftGroup#resumeFromMajority}. */
+    public synchronized Optional<String> resumeFromMajority() {
+        ReplicaReport own = createOwnReport();
+        // A sole voter lifts its fence without an answer, even if it knows of a loss.
+        if (fence.lifted() ? own.incomplete() && own.voters().size() == 1 : !fence.isInIntactMajority(own)) {
+            return Optional.of(
+                    own.isIntact() && !isIncomplete()
+                            ? "it is in no intact majority: the voters are " + fence.findNewestVoters(own)
+                                    + ", and the intact ones that answer are " + fence.listIntactVoters(own)
+                            : "it is empty, has lost data or was restored from a copy");
+        }
+        replaceFence(fence.acceptMajority(own));
+        if (!termsSkipped) {
+            termsSkipped = true;
+            highestTerm = getHighestTerm() + Epochs.SKIPPED_TERMS_AT_RESUME;
+        }
+        lastActivityTick = tick;
+        return Optional.empty();
+    }
+
+    public boolean mayCampaign(long term) {
+        // When the library asks, it has already entered the term in memory.
+        return !retired && refreshFence(term - 1).allowsCampaign(term) && storageAllowsCampaign.getAsBoolean();
+    }
+
+    private synchronized RecoveryFence refreshFence(long ownTerm) {
+        if (!fence.lifted()) {
+            replaceFence(fence.withOwnState(createOwnReport(() -> ownTerm)));
+        }
+        return fence;
+    }
+
+    private void replaceFence(RecoveryFence next) {
+        if (next.lifted() && !fence.lifted()) {
+            deferCampaignByRank(null, TICKS_PER_RANK_AT_START);
+        }
+        fence = next;
+    }
+
+    private ReplicaReport createOwnReport() {
+        return createOwnReport(node::getTerm);
+    }
+
+    /** The loss is read before the log, and the log before the configuration, so that each is at least as recent. */
+    private ReplicaReport createOwnReport(LongSupplier term) {
+        StorageState storage = storageState.get();
+        LogPosition lastEntry = node.getLastEntry();
+        Membership membership = node.getMembership();
+        Set<NodeAddress> hosts = new LinkedHashSet<>(context.hostsByGroup().getOrDefault(node.getGroupId(), List.of()));
+        if (membership.listAllVoters().equals(List.of(context.address()))) {
+            hosts.addAll(membership.learners());
+        }
+        // A sole voter can commit entries of which this replica has not heard.
+        boolean mayHaveSoleVoter = membership.isJoint()
+                && Math.min(membership.voters().size(), membership.oldVoters().size()) == 1;
+        return new ReplicaReport(
+                term.getAsLong(),
+                lastEntry,
+                membership.listAllVoters(),
+                storage.incomplete(),
+                storage.discardedEntry(),
+                storage.committedEntry(),
+                storage.startedEmpty(),
+                List.copyOf(hosts),
+                fence.lifted() && !mayHaveSoleVoter,
+                StoredIndexes.parseIndexes(storage.storedIndexes()));
+    }
+
+    public synchronized void onTick() {
+        tick++;
+        if (node.getLeaderTerm() != 0) {
+            recordLeaderContact(null);
+            deferCampaign(context.getElectionTicks() / 2);
+            return;
+        }
+        refreshFence(node.getTerm());
+        long silentTicks = tick - lastHeartbeatTick;
+        if (leader != null && silentTicks > context.getElectionTicks()) {
+            forgetLeader();
+        } else if (leader != null && silentTicks == Ticks.toTicks(getSteadyTimeout()) && tick >= steadyLeaderTick) {
+            scheduleSteadyTimeout();
+        }
+        boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
+        if (due && (fence.floors() == null || silentTicks >= SUSPICION_TICKS || tick % KEEPALIVE_PROBING_TICKS == 0)) {
+            probePeers();
+        }
+        campaignIfSupported();
+    }
+
+    private Duration getSteadyTimeout() {
+        return context.settings()
+                .electionTimeout()
+                .multipliedBy(STEADY_TIMEOUT_PERCENT)
+                .dividedBy(100);
+    }
+
+    /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause alone cannot expire it. */
+    private void scheduleSteadyTimeout() {
+        long silentSinceNanos = lastHeartbeatNanos;
+        runAfter(silentSinceNanos + getSteadyTimeout().toNanos() - System.nanoTime(), () -> {
+            if (leader != null && lastHeartbeatNanos == silentSinceNanos) {
+                forgetLeader();
+            }
+        });
+    }
+
+    /** Runs {@code task} under this object's lock, unless the replica has retired by then. */
+    private void runAfter(long delayNanos, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Workers::runBlocking)
+                .execute(() -> {
+                    synchronized (this) {
+                        if (!retired) {
+                            task.run();
+                        }
+                    }
+                });
+    }
+
+    /** A leader whose process has died refuses the probe's new connection. */
+    public synchronized void onDisconnect(NodeAddress peer) {
+        if (peer.equals(leader)) {
+            probe(peer, node.getLastEntry());
+        }
+    }
+
+    private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
+        if (!Objects.equals(remoteLeader, leader) || tick - lastHeartbeatTick >= SUSPICION_TICKS) {
+            steadyLeaderTick = tick + STEADY_LEADER_TICKS;
+        }
+        lastHeartbeatNanos = System.nanoTime();
+        leader = remoteLeader;
+        lastHeartbeatTick = tick;
+        lastActivityTick = tick;
+        failedCampaignCount = 0;
+        termsSkipped = false;
+        earliestGrantTick = 0;
+        grantTicks.clear();
+    }
+
+    private void forgetLeader() {
+        deferCampaignByRank(leader, TICKS_PER_RANK);
+        leader = null;
+        rapidProbingEndTick = tick + RAPID_PROBING_TICKS;
+        probePeers();
+    }
+
+    /**
+     * Voters campaign in the order of the configuration, which avoids split votes and spreads the leaders. Those that
+     * are still applying their log go last.
+     */
+    private void deferCampaignByRank(@Nullable NodeAddress lostLeader, int ticksPerRank) {
+        List<NodeAddress> candidates = new ArrayList<>(node.getMembership().listAllVoters());
+        candidates.remove(lostLeader);
+        int rank = Math.max(0, candidates.indexOf(context.address()));
+        boolean applying = lostLeader != null && node.countUnappliedEntries() > MAX_PREFERRED_UNAPPLIED_ENTRIES;
+        rankDeadlineTick = tick + (long) (applying ? candidates.size() + rank : rank) * ticksPerRank;
+        precedingVoters.clear();
+        precedingVoters.addAll(applying ? candidates : candidates.subList(0, rank));
+        precedingVoters.remove(context.address());
+    }
+
+    private void deferCampaign(int ticks) {
+        earliestCampaignTick = Math.max(earliestCampaignTick, tick + ticks);
+    }
+
+    private void probePeers() {
+        ReplicaReport own = createOwnReport();
+        Set<NodeAddress> peers = new LinkedHashSet<>(own.voters());
+        peers.addAll(fence.findNewestVoters(own));
+        if (!fence.lifted()) {
+            peers.addAll(contacts);
+            peers.addAll(own.hosts());
+            peers.addAll(fence.listAwaitedVoters(own));
+            peers.addAll(fence.reports().keySet());
+        }
+        if (leader != null) {
+            peers.add(leader);
+        }
+        peers.forEach(peer -> probe(peer, own.lastEntry()));
+    }
+
+    private void probe(NodeAddress peer, LogPosition lastEntry) {
+        if (peer.equals(context.address()) || !probesInFlight.add(peer)) {
+            return;
+        }
+        ProbeRequest request = ProbeRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setSender(context.address().toString())
+                .setLastLogTerm(lastEntry.term())
+                .setLastLogIndex(lastEntry.index())
+                .setHoldsAllCommittedEntries(createOwnReport().holdsAllCommittedEntries(context.address()))
+                .build();
+        long sendNanos = System.nanoTime();
+        context.client()
+                .call(peer, LibraryProtocol.PROBE, request, PROBE_TIMEOUT)
+                .whenCompleteAsync(
+                        (response, failure) -> onProbeResult(peer, sendNanos, response, failure), Workers::runBlocking);
+    }
+
+    private synchronized void onProbeResult(
+            NodeAddress peer, long sendNanos, @Nullable ProbeResponse response, @Nullable Throwable failure) {
+        probesInFlight.remove(peer);
+        if (!node.getNodeState().isActive()) {
+            return;
+        }
+        boolean notLeading = response != null
+                ? !response.getLeader()
+                : RpcException.findIn(failure)
+                        .filter(RpcException::isOutcomeUnknown)
+                        .isEmpty();
+        if (notLeading && peer.equals(leader) && lastHeartbeatNanos - sendNanos < 0) {
+            forgetLeader();
+        }
+        grantTicks.remove(peer);
+        if (response != null && (response.getRunning() || response.getAwaitsProof()) && admitResponse(peer, response)) {
+            highestTerm = Math.max(highestTerm, response.getTerm());
+            ReplicaReport report = parseReport(response);
+            emptiedPeers.recordResponse(peer, response);
+            replaceFence(fence.withReport(peer, report, createOwnReport()));
+            if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
+                // Typically the deferred follower, which would not get this replica's vote.
+                precedingVoters.remove(peer);
+            }
+            if (response.getWouldVote()
+                    && (storageState.get().committedEntry().index() == 0
+                            || emptiedPeers.allowsVoteOf(
+                                    peer, node.getMembership().listAllVoters()))) {
+                grantTicks.put(peer, tick);
+            } else if (leader == null && tick < rapidProbingEndTick) {
+                runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
+            }
+        }
+        campaignIfSupported();
+    }
+
+    public static ReplicaReport parseReport(ProbeResponse response) {
+        return new ReplicaReport(
+                response.getTerm(),
+                new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
+                response.getVotersList().stream().map(NodeAddress::parse).toList(),
+                response.getIncomplete(),
+                new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
+                parseCommittedEntry(response),
+                hasStartedEmpty(response),
+                response.getHostsList().stream().map(NodeAddress::parse).toList(),
+                response.getUnfenced(),
+                StoredIndexes.parseIndexes(response.getStoredIndexes()));
+    }
+
+    /** Release 0.2.0 sends no {@code committed_index}, so index 1 counts as committed unless the peer started empty. */
+    private static LogPosition parseCommittedEntry(ProbeResponse response) {
+        return isEarlierRelease(response) && !hasStartedEmpty(response) && response.getLastLogIndex() > 0
+                ? new LogPosition(0, 1)
+                : new LogPosition(response.getCommittedTerm(), response.getCommittedIndex());
+    }
+
+    /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */
+    static boolean isEarlierRelease(ProbeResponse response) {
+        return response.getHostsCount() == 0 && !response.hasStoredIndexes();
+    }
+
+    public static boolean hasStartedEmpty(ProbeResponse response) {
+        return isEarlierRelease(response)
+                ? response.getDiscardedIndex() == 0 && (response.getIncomplete() || response.getLastLogIndex() == 0)
+                : response.getStartedEmpty();
+    }
+
+    /** Returns whether {@code response} describes this replica's history. */
+    private boolean admitResponse(NodeAddress peer, ProbeResponse response) {
+        String ownId = context.getInstallationId();
+        if (!ownId.isEmpty()
+                && !response.getInstallationId().isEmpty()
+                && !ownId.equals(response.getInstallationId())) {
+            return false;
+        }
+        if (admitTerm(response.getTerm(), response.getLeader())) {
+            return fence.lifted()
+                    || response.getFirstIndexesByTermMap().entrySet().stream()
+                            .allMatch(start -> historyGuard.admitEntry(
+                                    new LogPosition(start.getKey(), start.getValue()), () -> true));
+        }
+        if (Epochs.countRecoveries(response.getTerm()) < Epochs.countRecoveries(getHighestTerm())) {
+            // The peer has answered, and holds nothing of this history.
+            List<NodeAddress> hosts =
+                    response.getHostsList().stream().map(NodeAddress::parse).toList();
+            ReplicaReport report = new ReplicaReport(
+                    0, LogPosition.EMPTY, List.of(), true, LogPosition.EMPTY, LogPosition.EMPTY, true, hosts);
+            replaceFence(fence.withReport(peer, report, createOwnReport()));
+        }
+        return false;
+    }
+
+    private void campaignIfSupported() {
+        boolean outranked = tick < rankDeadlineTick && !precedingVoters.isEmpty();
+        if (leader != null || outranked || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
+            return;
+        }
+        Membership membership = node.getMembership();
+        long term = getHighestTerm();
+        if (membership.listAllVoters().contains(context.address())
+                && membership.hasQuorum(this::hasGranted)
+                && mayCampaign(term + 1)) {
+            // The backoff grows so that an election can finish even when syncing a vote is slow.
+            int backoffTicks = context.getElectionTicks() / 2 * Math.min(++failedCampaignCount, MAX_BACKOFF_FACTOR);
+            deferCampaign(backoffTicks + ThreadLocalRandom.current().nextInt(backoffTicks + 1));
+            earliestGrantTick = tick + context.getElectionTicks() / 2;
+            grantTicks.clear();
+            context.registry().counter("mailrewind.raft.campaigns").increment();
+            Workers.runBlocking(() -> node.campaignAfter(term));
+        }
+    }
+
+    private boolean hasGranted(NodeAddress voter) {
+        Long grantTick = grantTicks.get(voter);
+        return voter.equals(context.address()) || (grantTick != null && tick - grantTick <= GRANT_LIFETIME_TICKS);
+    }
+
+    private void addContact(NodeAddress peer) {
+        if (fence.floors() == null && !fence.reports().containsKey(peer)) {
+            if (contacts.size() >= MAX_CONTACT_COUNT) {
+                contacts.clear();
+            }
+            if (contacts.add(peer)) {
+                probePeers();
+            }
+        }
+    }
+
+    public synchronized ProbeResponse onProbe(ProbeRequest request) {
+        NodeAddress sender = NodeAddress.parse(request.getSender());
+        addContact(sender);
+        if (!fence.lifted() && !fence.reports().containsKey(sender)) {
+            probe(sender, node.getLastEntry());
+        }
+        if (node.getMembership().listAllVoters().contains(sender)
+                && tick - lastActivityTick > 2 * EAGER_PROBING_TICKS) {
+            lastActivityTick = tick;
+        }
+        ReplicaReport own = createOwnReport();
+        LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+        boolean leading = node.getLeaderTerm() != 0;
+        return ProbeResponse.newBuilder()
+                .setRunning(true)
+                .setTerm(Math.max(own.term(), fence.getTermFloor()))
+                .setLastLogTerm(own.lastEntry().term())
+                .setLastLogIndex(own.lastEntry().index())
+                .addAllVoters(own.voters().stream().map(NodeAddress::toString).toList())
+                .setIncomplete(own.incomplete())
+                .setDiscardedTerm(own.discardedEntry().term())
+                .setDiscardedIndex(own.discardedEntry().index())
+                .setCommittedTerm(own.committedEntry().term())
+                .setCommittedIndex(own.committedEntry().index())
+                .setStartedEmpty(own.startedEmpty())
+                .addAllHosts(own.hosts().stream().map(NodeAddress::toString).toList())
+                .putAllFirstIndexesByTerm(
+                        leading
+                                ? historyGuard.commits().listTermStarts().stream()
+                                        .collect(Collectors.toMap(LogPosition::term, LogPosition::index))
+                                : Map.of())
+                .setInstallationId(context.getInstallationId())
+                .setUnfenced(own.unfenced())
+                .setStoredIndexes(storageState.get().storedIndexes())
+                .setLeader(leading)
+                .setWouldVote(!leading
+                        && leader == null
+                        && tick >= earliestGrantTick
+                        && candidateEntry.isAtLeast(own.lastEntry())
+                        && fence.allowsVote(Long.MAX_VALUE, candidateEntry))
+                .build();
+    }
+
+    /** Returns whether this replica supports {@code sender} as the leader of {@code term}. */
+    public synchronized boolean onHeartbeat(NodeAddress sender, long term) {
+        if (term < node.getTerm()) {
+            return false;
+        }
+        boolean leaderChanged = !sender.equals(leader);
+        recordLeaderContact(sender);
+        if (leaderChanged) {
+            // Opens the connections, as for KEEPALIVE_PROBING_TICKS.
+            probePeers();
+        }
+        addContact(sender);
+        return fence.allowsAcknowledgement(term);
+    }
+
+    /** Returns whether the library may decide on the vote. If so, the candidate gets time to finish its election. */
+    public synchronized boolean onVoteRequest(RequestVoteRequest request) {
+        LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+        if (!admitTerm(request.getTerm(), false)
+                || !refreshFence(node.getTerm()).allowsVote(request.getTerm(), candidateEntry)) {
+            return false;
+        }
+        if (request.getTerm() > node.getTerm()) {
+            leader = null;
+            if (candidateEntry.isAtLeast(node.getLastEntry())) {
+                deferCampaign(context.getElectionTicks());
+                earliestGrantTick = tick + context.getElectionTicks();
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether this replica accepts the leadership that the leader of {@code term} hands over. */
+    public synchronized boolean onHandOver(long term) {
+        deferCampaign(context.getElectionTicks());
+        return admitTerm(term, true) && mayCampaign(term + 1);
+    }
+}
