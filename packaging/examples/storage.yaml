@@ -5,7 +5,7 @@ data_directory: /var/lib/mailrewind/storage
 
 # The same on every node, except for the certificate and key. Relative paths start at this file.
 cluster:
-  # The nodes that the cluster is created with. Later nodes keep this list and join with `cluster add-node`.
+  # The nodes that `cluster init` creates the cluster with. Later nodes keep this list and join with `cluster add-node`.
   storage_nodes:
     - {name: storage1, address: "storage1.example.com:7100", zone: rack1}
     - {name: storage2, address: "storage2.example.com:7100", zone: rack2}

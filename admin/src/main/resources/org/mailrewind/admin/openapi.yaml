@@ -50,6 +50,15 @@ paths:
     delete:
       summary: Forget a drained storage node or a stopped front-end
       responses: {"200": {$ref: "#/components/responses/ClusterStatus"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/cluster/init:
+    post:
+      summary: Create the cluster from the nodes of `cluster.storage_nodes`
+      description: >-
+        May be repeated: a member of a cluster changes nothing, and answers with `created` false. The status is 503 while a
+        listed node does not answer, and 409 if one is configured differently or belongs to a cluster without this node.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {properties: {created: {type: boolean}, storage_node_count: {type: integer}, shard_count: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster/resume:
     post:
       summary: Restart every leaderless group that has an intact majority. Nothing is lost unless a disk was restored from a copy.

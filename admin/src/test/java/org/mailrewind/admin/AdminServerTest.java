@@ -85,7 +85,7 @@ class AdminServerTest {
     private static HttpClient client;
 
     @BeforeAll
-    static void startNode(@TempDir Path directory) throws IOException {
+    static void startNode(@TempDir Path directory) throws Exception {
         MeterRegistry registry = new SimpleMeterRegistry();
         NodeAddress node = new NodeAddress("admin-test", 1);
         network = new InMemoryNetwork();
@@ -109,6 +109,7 @@ class AdminServerTest {
                 new LeaderlessReplicas(),
                 registry));
         agent.start();
+        agent.initializeCluster();
         server = new AdminServer(
                 List.of(
                         new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN),

@@ -61,7 +61,7 @@ public final class Backend {
     Topology getTopology() {
         Topology topology = agent.getTopology();
         if (topology.getEpoch() == 0) {
-            throw new UnavailableException("the cluster does not exist yet; start every initial storage node", false);
+            throw new UnavailableException(StorageAgent.NO_CLUSTER_DESCRIPTION, false);
         }
         return topology;
     }

@@ -155,8 +155,14 @@ final class ClusterDiagnosis {
     private String describeRemedy(List<Integer> groups) {
         Set<String> missingNodes = new TreeSet<>();
         groups.forEach(group -> missingNodes.addAll(survey.listMissingNodes(group)));
+        // A running node starts its replicas by itself, once it has the topology and the cluster's time.
+        List<String> startingNodes = missingNodes.stream().filter(survey::isUp).toList();
+        startingNodes.forEach(missingNodes::remove);
         if (missingNodes.isEmpty() && groups.stream().noneMatch(survey::hasFailedReplica)) {
-            return "; an election is in progress";
+            return startingNodes.isEmpty()
+                    ? "; an election is in progress"
+                    : "; replicas are starting on " + String.join(", ", startingNodes)
+                            + "; if that lasts, read their logs";
         }
         boolean fenced = groups.stream()
                 .flatMap(group -> survey.listReplicas(group).stream())

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
 import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.RefusedException;
@@ -24,6 +25,7 @@ import org.mailrewind.rpc.NodeAddress;
 public record ClusterRoutes(Backend backend, StorageAgent agent) {
     public void register(Router router) {
         router.addQuery("/cluster", _ -> describeCluster());
+        router.addAction("POST", "/cluster/init", this::initializeCluster);
         router.addAction("POST", "/cluster/nodes", this::addNode);
         router.addAction("POST", "/cluster/nodes/{name}/drain", this::drainNode);
         router.addAction("DELETE", "/cluster/nodes/{name}", this::removeNode);
@@ -37,6 +39,16 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
 
     private ClusterSurvey takeSurvey() {
         return ClusterSurvey.take(agent.getRpcClient(), backend.getTopology(), backend::getTimeMs);
+    }
+
+    private JsonNode initializeCluster(Request request) throws InterruptedException {
+        request.readFields();
+        return Json.createObject()
+                .put("created", agent.initializeCluster())
+                .put(
+                        "storage_node_count",
+                        Topologies.listStorageNodes(backend.getTopology()).size())
+                .put("shard_count", backend.getShardCount());
     }
 
     private JsonNode addNode(Request request) throws InterruptedException {
@@ -84,8 +96,8 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
     }
 
     /**
-     * A node whose configuration lists only itself creates a cluster whenever its disk is empty. Once other nodes hold
-     * the data, that would fork it, so the second storage node must be in the first one's list before it joins.
+     * A node whose configuration lists only itself asks no other node whether its disk is empty or outdated. Once other
+     * nodes hold the data, that could fork it, so the second storage node must be in the first one's list before it joins.
      */
     private void checkSoleNodeKnows(NodeDescription added) {
         List<Node> members = Topologies.listStorageNodes(backend.getTopology());
@@ -109,7 +121,7 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
         if (!seeds.contains(added.getRpcAddress())) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NOT_PERMITTED,
-                    name + " is the only storage node, and would create a second cluster if it lost its disk. Start "
+                    name + " is the only storage node, and could not find its cluster if it lost its disk. Start "
                             + added.getName() + ", append "
                             + added.getName() + " at " + added.getRpcAddress() + " to cluster.storage_nodes on " + name
                             + ", restart " + name + ", and add the node again.");

@@ -109,6 +109,10 @@ final class ClusterSurvey {
                 .toList();
     }
 
+    boolean isUp(String nodeName) {
+        return reportsByName.containsKey(nodeName);
+    }
+
     /** Returns nothing for a node that is down. */
     Optional<NodeReport> findReport(Node node) {
         return Optional.ofNullable(reportsByName.get(node.getDescription().getName()));

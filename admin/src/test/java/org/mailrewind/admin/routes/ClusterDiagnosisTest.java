@@ -45,6 +45,7 @@ class ClusterDiagnosisTest {
 
     private Map<Integer, String> diskShortagesByNodeId = Map.of();
     private Map<Integer, String> advertisedAddressesByNodeId = Map.of();
+    private boolean areReplicasStarted = true;
     private Map<Integer, StateDigest> digestsByNodeId = Map.of();
 
     /** What every storage node answers beside its own report. */
@@ -58,6 +59,17 @@ class ClusterDiagnosisTest {
         assertThat(diagnosis.isHealthy()).isTrue();
         assertThat(diagnosis.getProblems()).isEmpty();
         assertThat(diagnosis.getWarnings()).isEmpty();
+    }
+
+    @Test
+    void startingNodesNeedNoOperator() {
+        areReplicasStarted = false;
+
+        assertThat(diagnoseCluster().getProblems())
+                .hasSize(2)
+                .allSatisfy(problem -> assertThat(problem)
+                        .contains("replicas are starting on storage1")
+                        .doesNotContain("start storage", "resume", "force-recover"));
     }
 
     @Test
@@ -179,6 +191,6 @@ class ClusterDiagnosisTest {
             boolean leader = Topologies.getPlacement(current, group).getReplicas(0) == node.getId();
             report.addReplicasBuilder().setGroup(group).setLeader(leader).setFollowersCurrent(leader);
         }
-        return report;
+        return areReplicasStarted ? report : report.clearReplicas();
     }
 }

@@ -45,7 +45,9 @@ final class ClusterCommands extends BaseCommand {
             @Option(
                             names = "--no-start",
                             description = "Only write the configuration files, to edit them before the first start.")
-                    boolean configureOnly)
+                    boolean configureOnly,
+            @Option(names = "--no-init", description = "Do not run `cluster init`, so that empty nodes wait for it.")
+                    boolean skipsInitialization)
             throws IOException, InterruptedException {
         options.findUsageError().ifPresent(message -> {
             throw createUsageError(message);
@@ -54,9 +56,23 @@ final class ClusterCommands extends BaseCommand {
         directory.configureCluster(options);
         LocalCluster cluster = new LocalCluster(directory);
         printResult(
-                configureOnly ? cluster.getStatus() : cluster.startAllNodes(),
+                configureOnly ? cluster.getStatus() : cluster.startAllNodes(!skipsInitialization),
                 status -> formatStatus(status) + "\nConsole: " + cluster.getConsoleUrl() + " (token in "
                         + escapeText(directory.getTokenFile().toString()) + ")");
+    }
+
+    @Command(
+            name = "init",
+            description = "Create a new cluster, once every node of cluster.storage_nodes runs. Safe to repeat.")
+    void initializeCluster() throws IOException, InterruptedException {
+        ObjectNode result = getClient().post(Resource.of("cluster", "init"), Json.createObject());
+        String size = formatCount(result.path("storage_node_count").asInt(), "storage node") + " and "
+                + formatCount(result.path("shard_count").asInt(), "shard");
+        printResult(
+                result,
+                result.path("created").asBoolean()
+                        ? "Created a cluster with " + size + "."
+                        : "The cluster exists already, with " + size + ". Nothing was changed.");
     }
 
     @Command(name = "status", description = "Show the nodes and the health of the shards. Works while nodes are down.")

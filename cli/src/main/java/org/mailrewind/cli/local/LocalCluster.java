@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
 import org.mailrewind.server.config.ClientConfiguration;
 import org.mailrewind.server.config.ClusterSettings.StorageNodeEntry;
 import org.mailrewind.server.config.ConfigurationReader;
@@ -31,6 +32,7 @@ public final class LocalCluster {
     /** How long to wait for a state that other nodes being down may prevent. */
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(15);
 
+    private static final Duration INITIALIZATION_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_LINES = 10;
 
@@ -40,6 +42,7 @@ public final class LocalCluster {
 
     private final ClusterDirectory directory;
     private final NodeProcesses processes;
+    private final ClientConfiguration clientConfiguration;
     private final AdminClient client;
     private final Map<String, NodeConfiguration> nodes = new LinkedHashMap<>();
     private final Map<String, Process> startedProcesses = new HashMap<>();
@@ -47,8 +50,8 @@ public final class LocalCluster {
     public LocalCluster(ClusterDirectory directory) throws IOException {
         this.directory = directory;
         processes = new NodeProcesses(directory);
-        client = new AdminClient(
-                ConfigurationReader.readFile(directory.getClientFile(), ClientConfiguration.class), Duration.ZERO);
+        clientConfiguration = ConfigurationReader.readFile(directory.getClientFile(), ClientConfiguration.class);
+        client = new AdminClient(clientConfiguration, Duration.ZERO);
         directory.readNodes().forEach(node -> nodes.put(node.name(), node));
     }
 
@@ -60,14 +63,28 @@ public final class LocalCluster {
         return nodes.values().iterator().next().getAdminUrl();
     }
 
-    /** Starts the stopped nodes and returns the status once mail is served. If a node exits, it stops them again. */
-    public JsonNode startAllNodes() throws IOException, InterruptedException {
+    /**
+     * Starts the stopped nodes and returns the status once mail is served. If a node exits, it stops them again.
+     *
+     * @param initializes whether to create the cluster if no node has one. Otherwise such nodes are left waiting.
+     */
+    public JsonNode startAllNodes(boolean initializes) throws IOException, InterruptedException {
         Map<String, ProcessHandle> running = processes.findProcesses();
         try {
             for (String name : nodes.keySet()) {
                 if (!running.containsKey(name)) {
                     startedProcesses.put(name, processes.startProcess(name, List.of()));
                 }
+            }
+            if (!waitUntil(START_TIMEOUT, () -> probeAllNodes("/healthz"))) {
+                throw createTimeoutError("start");
+            }
+            if (awaitsInitialization()) {
+                if (!initializes) {
+                    return getStatus();
+                }
+                new AdminClient(clientConfiguration, INITIALIZATION_TIMEOUT)
+                        .post(Resource.of("cluster", "init"), Json.createObject());
             }
             if (!waitUntil(START_TIMEOUT, this::isServing)) {
                 throw createTimeoutError("serve mail");
@@ -222,12 +239,26 @@ public final class LocalCluster {
         }
     }
 
+    /** A node refuses its status as unavailable only while it has no topology, and the client asks each node. */
+    private boolean awaitsInitialization() throws IOException, InterruptedException {
+        try {
+            client.get(Resource.of("cluster"));
+            return false;
+        } catch (ApiException e) {
+            return e.getBody().path("code").asText().equals("unavailable");
+        }
+    }
+
     private boolean isServing() throws InterruptedException {
+        return probeAllNodes("/readyz") && fetchStatus().path("serving").asBoolean();
+    }
+
+    /** Returns whether every storage node is alive, and every front-end passes {@code frontendPath}. */
+    private boolean probeAllNodes(String frontendPath) {
         List<CompletableFuture<Boolean>> probes = nodes.values().stream()
-                .map(node -> probeNode(node, node.role() == Role.FRONTEND ? "/readyz" : "/healthz"))
+                .map(node -> probeNode(node, node.role() == Role.FRONTEND ? frontendPath : "/healthz"))
                 .toList();
-        return probes.stream().allMatch(CompletableFuture::join)
-                && fetchStatus().path("serving").asBoolean();
+        return probes.stream().allMatch(CompletableFuture::join);
     }
 
     private boolean isHealthy() throws InterruptedException {

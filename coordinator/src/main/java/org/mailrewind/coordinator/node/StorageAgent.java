@@ -51,6 +51,10 @@ import org.mailrewind.rpc.RpcServer;
  * places here, and sends heartbeats. Only heartbeats need the coordinator. Thread-safe.
  */
 public final class StorageAgent implements AutoCloseable {
+    /** For an operator, while the node has no topology. */
+    public static final String NO_CLUSTER_DESCRIPTION = "this node has found no cluster. For a new installation, run"
+            + " `mailrewind cluster init`; otherwise the node joins as soon as it reaches a member of its cluster";
+
     private static final long RECONCILE_INTERVAL_MS = 250;
     private static final long DISCOVERY_INTERVAL_MS = 100;
     private static final long FRONTEND_TIMEOUT_MS = 2_500;
@@ -85,8 +89,10 @@ public final class StorageAgent implements AutoCloseable {
     private final NodeIdentity identity;
     private final InstallationCheck installationCheck;
     private final TopologyDiscovery discovery;
+    private final ClusterInitializer initializer;
     private final CoordinatorClient coordinatorClient;
     private final GroupHost groupHost;
+    private final boolean startedWithReplicas;
     private final ReplicaReconciler reconciler;
     private final Map<String, FrontendHeartbeat> frontends = new ConcurrentHashMap<>();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
@@ -127,11 +133,18 @@ public final class StorageAgent implements AutoCloseable {
         identity = new NodeIdentity(options.directory(), raft.getAddress());
         readProbe = new ReadProbe(() -> ReadProbe.readBlock(identity.getFile()), readProbeThread::getMonotonicMs);
         discovery = new TopologyDiscovery(rpc, options);
+        initializer = new ClusterInitializer(
+                raft.getAddress(),
+                options,
+                discovery,
+                topologyStore,
+                () -> Duration.ofMillis(clockThread.getMonotonicMs() - startedMs));
         coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
         groupHost = new GroupHost(
                 shards,
                 raft,
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
+        startedWithReplicas = !groupHost.list().isEmpty();
         reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
     }
 
@@ -153,7 +166,7 @@ public final class StorageAgent implements AutoCloseable {
             throws IOException {
         StorageAgent agent = new StorageAgent(options, clock, slowNodes, description, raft, rpc, shardClient, shards);
         agent.topologyStore.load();
-        agent.identity.checkAddress(agent.getTopology(), !agent.groupHost.list().isEmpty());
+        agent.identity.checkAddress(agent.getTopology(), agent.startedWithReplicas);
         agent.identity.recordTopology(agent.getTopology());
         agent.awaitsOffer = Topologies.listStorageNodes(agent.getTopology()).size() == 1 && !raft.isDiskCurrent();
         agent.registerMethods(server);
@@ -181,6 +194,17 @@ public final class StorageAgent implements AutoCloseable {
                 NodeMethods.HEARTBEAT_INTERVAL_MS, () -> discovery.offerTopology(raft.getAddress(), getTopology()));
         delayMeter.start();
         readProbeThread.repeat(ReadProbe.INTERVAL_MS, readProbe::measureRead);
+    }
+
+    /**
+     * Creates the cluster from the configured initial nodes. Blocks for a few seconds.
+     *
+     * @return false if this node is a member of a cluster already, which stays unchanged
+     * @throws org.mailrewind.client.RefusedException if another node belongs to a cluster, or is configured differently
+     * @throws org.mailrewind.client.UnavailableException if an initial node does not answer, or this node is not one
+     */
+    public boolean initializeCluster() throws InterruptedException {
+        return initializer.initializeCluster();
     }
 
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
@@ -344,9 +368,7 @@ public final class StorageAgent implements AutoCloseable {
     private void joinCluster() {
         if (getTopology().getEpoch() == 0) {
             heartbeatThread.schedule(DISCOVERY_INTERVAL_MS, this::joinCluster);
-            discovery
-                    .findOrCreate(Duration.ofMillis(clockThread.getMonotonicMs() - startedMs))
-                    .ifPresent(topologyStore::adopt);
+            initializer.joinExistingCluster();
             clockThread.execute(this::synchronizeClock);
         } else {
             heartbeatThread.repeat(NodeMethods.HEARTBEAT_INTERVAL_MS, this::sendHeartbeat);
@@ -453,7 +475,7 @@ public final class StorageAgent implements AutoCloseable {
         discovery.recordOffer(request);
         discovery.fetchOfferedTopology(request, topologyStore);
         discovery.answerLostOffer(request, raft.getAddress(), getTopology());
-        TopologyResponse.Builder response = discovery.describeConfiguration();
+        TopologyResponse.Builder response = discovery.describeConfiguration().setHoldsReplicas(startedWithReplicas);
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {
             response.setTopology(topology);

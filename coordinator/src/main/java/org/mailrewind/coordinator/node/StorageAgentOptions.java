@@ -3,6 +3,8 @@ package org.mailrewind.coordinator.node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.rpc.NodeAddress;
 
 /**
  * The settings of a {@link StorageAgent}.
@@ -24,5 +26,13 @@ public record StorageAgentOptions(
             throw new IllegalArgumentException(
                     "the initial nodes must be one or more, with distinct names and addresses");
         }
+    }
+
+    List<NodeAddress> listSeeds() {
+        return initialNodes.stream().map(InitialNode::rpcAddress).toList();
+    }
+
+    List<NodeDescription> describeInitialNodes() {
+        return initialNodes.stream().map(InitialNode::toDescription).toList();
     }
 }

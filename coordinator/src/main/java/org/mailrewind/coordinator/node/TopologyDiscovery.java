@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,42 +16,30 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
-import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Obtains the topology without the coordinator: from other nodes, or by creating the cluster. The methods block. */
+/** Obtains the topology from other nodes, without the coordinator. The methods block. */
 final class TopologyDiscovery {
-    private static final Logger LOG = LoggerFactory.getLogger(TopologyDiscovery.class);
-    private static final int ATTEMPTS_PER_WARNING = 100;
     /** Several intervals of {@link #offerTopology}. */
     static final Duration OFFER_TIMEOUT = Duration.ofSeconds(3);
 
     private final RpcClient rpc;
     private final List<NodeAddress> seeds;
-    private final List<NodeDescription> initialNodes;
-    private final int shardCount;
     private final String initialClusterId;
     private final List<NodeAddress> silentSeeds;
     private final AtomicBoolean offerQueried = new AtomicBoolean();
     private volatile @Nullable NodeAddress offeringNode;
-    private int attemptCount;
 
     TopologyDiscovery(RpcClient rpc, StorageAgentOptions options) {
         this.rpc = rpc;
-        this.seeds =
-                options.initialNodes().stream().map(InitialNode::rpcAddress).toList();
-        this.initialNodes =
-                options.initialNodes().stream().map(InitialNode::toDescription).toList();
-        this.shardCount = options.shardCount();
+        this.seeds = options.listSeeds();
         this.silentSeeds = new CopyOnWriteArrayList<>(seeds);
-        this.initialClusterId = InitialTopology.computeClusterId(initialNodes, shardCount);
+        this.initialClusterId = InitialTopology.computeClusterId(options.describeInitialNodes(), options.shardCount());
     }
 
     /** Returns a response that describes this node's configuration, and has no topology yet. */
@@ -60,59 +50,25 @@ final class TopologyDiscovery {
                 .addAllSeeds(seeds.stream().map(NodeAddress::toString).toList());
     }
 
-    /**
-     * For a node without a topology: returns the newest one that an initial node or an offering node has. It creates the
-     * cluster only if every initial node answers that it has none and has the same configuration, so a node whose disk
-     * was emptied cannot start a second cluster.
-     *
-     * @param uptime how long this node has been able to receive offers
-     */
-    Optional<Topology> findOrCreate(Duration uptime) {
-        List<NodeAddress> sources =
-                Stream.concat(seeds.stream(), Stream.ofNullable(offeringNode)).toList();
-        List<Optional<TopologyResponse>> responses =
-                sources.stream().map(source -> request(rpc, source, 0)).toList().stream()
-                        .map(CompletableFuture::join)
-                        .toList();
-        Optional<Topology> newest = responses.stream()
-                .flatMap(Optional::stream)
-                .filter(TopologyResponse::hasTopology)
-                .map(TopologyResponse::getTopology)
-                .max(Comparator.comparingLong(Topology::getEpoch));
-        if (newest.isPresent()) {
-            return newest;
+    /** The answers of the seeds and of the latest offering node. A node that has not answered has no entry. */
+    record Answers(Map<NodeAddress, TopologyResponse> responsesByNode, Optional<NodeAddress> offeringNode) {
+        Optional<Topology> findNewestTopology() {
+            return responsesByNode.values().stream()
+                    .filter(TopologyResponse::hasTopology)
+                    .map(TopologyResponse::getTopology)
+                    .max(Comparator.comparingLong(Topology::getEpoch));
         }
-        List<String> obstacles = new ArrayList<>();
-        for (int index = 0; index < seeds.size(); index++) {
-            Optional<TopologyResponse> response = responses.get(index);
-            if (response.isEmpty()) {
-                obstacles.add(seeds.get(index) + " does not answer");
-            } else if (!response.get().getInitialClusterId().equals(initialClusterId)) {
-                obstacles.add(seeds.get(index) + " is configured with other initial nodes or another shard count");
-            }
-        }
-        if (offeringNode != null) {
-            obstacles.add(offeringNode + " belongs to an existing cluster");
-        } else if (seeds.size() > 1 && uptime.compareTo(OFFER_TIMEOUT) < 0) {
-            obstacles.add("an existing cluster may yet offer its topology");
-        }
-        if (obstacles.isEmpty()) {
-            LOG.info(
-                    "Creating cluster {} with {} storage nodes and {} shards",
-                    initialClusterId,
-                    seeds.size(),
-                    shardCount);
-            // All nodes must compute the same topology, so each takes the level of the oldest release among them.
-            int commonLevel = responses.stream()
-                    .flatMap(Optional::stream)
-                    .mapToInt(TopologyResponse::getSupportedFeatureLevel)
-                    .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
-            return Optional.of(InitialTopology.create(initialNodes, shardCount, FeatureLevel.fromNumber(commonLevel)));
-        }
-        if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
-            LOG.warn("Cannot create the cluster yet: {}", String.join("; ", obstacles));
-        }
-        return Optional.empty();
+    }
+
+    /** For a node without a topology: asks every node that it knows, in parallel. */
+    Answers queryKnownNodes() {
+        Map<NodeAddress, TopologyResponse> responses = new ConcurrentHashMap<>();
+        Stream.concat(seeds.stream(), Stream.ofNullable(offeringNode))
+                .map(node -> request(rpc, node, 0)
+                        .thenAccept(response -> response.ifPresent(answer -> responses.put(node, answer))))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return new Answers(responses, Optional.ofNullable(offeringNode));
     }
 
     /** Notes the offer in {@code request}, if it has one. Does not block. */
@@ -129,7 +85,7 @@ final class TopologyDiscovery {
 
     /**
      * Tells a random member that {@code self} has a topology, since all its seeds may have been removed. The
-     * coordinator's hosts also tell the removed seeds, which would otherwise create the cluster again, and the oldest
+     * coordinator's hosts also tell the removed seeds, so that they refuse {@code cluster init}, and the oldest
      * member, which may have been restored to the time when it was alone. Does not block.
      */
     void offerTopology(NodeAddress self, Topology topology) {

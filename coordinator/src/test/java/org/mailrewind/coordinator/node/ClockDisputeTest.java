@@ -56,6 +56,7 @@ class ClockDisputeTest {
     void nothingIsLoggedUntilTheClocksAgree(@TempDir Path directory) throws Exception {
         StorageAgent agent = startNode(NODES.getFirst(), directory, InstantSource.system());
         startNode(NODES.getLast(), directory, () -> Instant.now().plus(clockError));
+        agent.initializeCluster();
         // It exceeds the time for which a node with a disputed clock delays its replicas.
         assertThatThrownBy(() -> agent.getCoordinatorClient().call(REQUEST, Duration.ofSeconds(20)))
                 .isInstanceOf(UnavailableException.class);

@@ -3,7 +3,6 @@ package org.mailrewind.coordinator.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.mailrewind.coordinator.node.TopologyDiscovery.OFFER_TIMEOUT;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -16,14 +15,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
@@ -37,33 +33,6 @@ class TopologyDiscoveryTest {
 
     @TempDir
     Path directory;
-
-    @Test
-    void createsTheClusterOnlyWhenEveryInitialNodeHasNone() {
-        TopologyDiscovery discovery = createDiscovery(4);
-        serve(0, createEmptyResponse(4));
-        serve(1, createEmptyResponse(4));
-        assertThat(discovery.findOrCreate(OFFER_TIMEOUT)).isEmpty();
-        serve(2, createEmptyResponse(4));
-        assertThat(discovery.findOrCreate(OFFER_TIMEOUT))
-                .isPresent()
-                .isEqualTo(createDiscovery(4).findOrCreate(OFFER_TIMEOUT));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void newClusterStartsAtTheLevelOfItsOldestNode(int oldestLevel) {
-        serve(0, createEmptyResponse(4));
-        serve(
-                1,
-                createEmptyResponse(4).toBuilder()
-                        .setSupportedFeatureLevel(oldestLevel)
-                        .build());
-        serve(2, createEmptyResponse(4));
-
-        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT).orElseThrow().getFeatureLevel())
-                .isEqualTo(oldestLevel);
-    }
 
     @Test
     void storedTopologyStopsAReleaseBelowItsLevel() throws IOException {
@@ -85,18 +54,10 @@ class TopologyDiscoveryTest {
     }
 
     @Test
-    void createsNothingIfTheConfigurationsDiffer() {
-        serve(0, createEmptyResponse(4));
-        serve(1, createEmptyResponse(4));
-        serve(2, createEmptyResponse(8));
-        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT)).isEmpty();
-    }
-
-    @Test
     void emptiedNodeTakesTheNewestTopologyWhileAPeerIsDown() {
         serve(0, TopologyResponse.newBuilder().setTopology(createTopology(5)).build());
         serve(1, TopologyResponse.newBuilder().setTopology(createTopology(9)).build());
-        assertThat(createDiscovery(4).findOrCreate(OFFER_TIMEOUT)).contains(createTopology(9));
+        assertThat(createDiscovery(4).queryKnownNodes().findNewestTopology()).contains(createTopology(9));
     }
 
     @Test
@@ -165,7 +126,7 @@ class TopologyDiscoveryTest {
     }
 
     @Test
-    void removedInitialNodesTakeTheOfferedTopologyInsteadOfCreatingOne() throws Exception {
+    void removedInitialNodesTakeTheOfferedTopology() throws Exception {
         NodeAddress member = new NodeAddress("node", 4);
         Topology topology = InitialTopology.create(List.of(new InitialNode("n4", member, "").toDescription()), 4);
         network.newServer(member)
@@ -176,7 +137,7 @@ class TopologyDiscoveryTest {
                                 .build()));
         TopologyDiscovery discovery = createDiscovery(4);
         CompletableFuture<Void> offered = new CompletableFuture<>();
-        TopologyResponse emptyResponse = createEmptyResponse(4);
+        TopologyResponse emptyResponse = TopologyResponse.getDefaultInstance();
         network.newServer(NODES.getFirst().rpcAddress()).register(NodeMethods.GET_TOPOLOGY, request -> {
             discovery.recordOffer(request);
             if (!request.getOfferingNode().isEmpty()) {
@@ -186,13 +147,13 @@ class TopologyDiscoveryTest {
         });
         serve(1, emptyResponse);
         serve(2, emptyResponse);
-        assertThat(discovery.findOrCreate(Duration.ZERO)).isEmpty();
+        assertThat(discovery.queryKnownNodes().findNewestTopology()).isEmpty();
 
         new TopologyDiscovery(
                         network.newClient(member), new StorageAgentOptions(directory, NODES, 4, Duration.ofMinutes(1)))
                 .offerTopology(member, topology);
         offered.get(30, TimeUnit.SECONDS);
-        assertThat(discovery.findOrCreate(OFFER_TIMEOUT)).contains(topology);
+        assertThat(discovery.queryKnownNodes().findNewestTopology()).contains(topology);
     }
 
     @Test
@@ -224,14 +185,6 @@ class TopologyDiscoveryTest {
         return new TopologyDiscovery(
                 network.newClient(NODES.getFirst().rpcAddress()),
                 new StorageAgentOptions(directory, NODES, shardCount, Duration.ofMinutes(1)));
-    }
-
-    private TopologyResponse createEmptyResponse(int shardCount) {
-        return TopologyResponse.newBuilder()
-                .setSupportedFeatureLevel(FeatureLevel.LATEST.getNumber())
-                .setInitialClusterId(
-                        createDiscovery(shardCount).describeConfiguration().getInitialClusterId())
-                .build();
     }
 
     private void serve(int nodeIndex, TopologyResponse response) {

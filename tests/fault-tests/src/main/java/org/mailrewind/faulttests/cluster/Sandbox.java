@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,6 +69,10 @@ public final class Sandbox {
                       - {protocol: smtp, listen: "HOST:1025"}
                       - {protocol: lmtp, listen: "HOST:1024"}
                     """));
+        }
+        // Releases before 0.4.0 create the cluster by themselves.
+        if (Programs.runProgram(initialLauncher, "cluster", "--help").contains(" init ")) {
+            new AdminClient(initialLauncher, getClientFile()).post("/cluster/init", Map.of());
         }
     }
 
