@@ -3,6 +3,7 @@ package org.mailrewind.admin;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.Authenticator;
 import org.mailrewind.admin.http.HttpConnection;
 import org.mailrewind.admin.http.Router;

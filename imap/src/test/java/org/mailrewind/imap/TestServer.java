@@ -39,7 +39,7 @@ import org.mailrewind.security.ListenerOptions;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.replica.ShardOptions;
 
 /** An IMAP listener in front of a real shard. It records the sessions' requests, and can fail them. */
 final class TestServer implements AutoCloseable {

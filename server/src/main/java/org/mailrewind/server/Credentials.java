@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.admin.AdminToken;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.rpc.RpcTls;
 import org.mailrewind.security.ReloadingTlsContext;
 import org.mailrewind.security.SecretFiles;

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -36,12 +37,23 @@ import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.maintenance.BackgroundDeferral;
+import org.mailrewind.shard.maintenance.ConsistencyChecker;
+import org.mailrewind.shard.maintenance.Eraser;
+import org.mailrewind.shard.maintenance.PasswordHashWrapper;
+import org.mailrewind.shard.maintenance.ReplaySegmentUpdater;
+import org.mailrewind.shard.maintenance.Scrubber;
 import org.mailrewind.shard.proto.FollowerMessage;
+import org.mailrewind.shard.recovery.KeptData;
+import org.mailrewind.shard.recovery.ValueRepairer;
+import org.mailrewind.shard.replica.Failures;
+import org.mailrewind.shard.replica.NodeResources;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.warmup.UndoWarmUp;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /**
  * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods
@@ -246,14 +258,14 @@ public final class ShardHost implements AutoCloseable {
 
     /** See {@link RaftNode#setHosts}. */
     public void setHosts(int shard, List<NodeAddress> hosts) {
-        raftNode.setHosts(ShardReplica.getGroupId(shard), hosts);
+        raftNode.setHosts(ShardAccess.getGroupId(shard), hosts);
     }
 
     /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
     public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
         stopReplica(shard);
         if (leaderGaps.isEmpty()
-                && RaftGroup.getRecoveryEpoch(raftNode.getLastLogTerm(ShardReplica.getGroupId(shard))) == 0) {
+                && RaftGroup.getRecoveryEpoch(raftNode.getLastLogTerm(ShardAccess.getGroupId(shard))) == 0) {
             return;
         }
         try (ShardReplica replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {
@@ -266,7 +278,7 @@ public final class ShardHost implements AutoCloseable {
         stopReplica(shard);
         // The data goes first: a log can rebuild missing data, but data without its log would look current.
         Database.discard(getDirectory(shard));
-        raftNode.deleteGroup(ShardReplica.getGroupId(shard));
+        raftNode.deleteGroup(ShardAccess.getGroupId(shard));
     }
 
     /** Returns the shards that have data on this node, running or not. */
@@ -301,7 +313,7 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private Path getDirectory(int shard) {
-        return resources.options.dataDirectory().resolve(ShardReplica.getGroupId(shard));
+        return resources.options.dataDirectory().resolve(ShardAccess.getGroupId(shard));
     }
 
     private CompletableFuture<MailboxResponse> handle(MailboxRequest request) {

@@ -22,24 +22,40 @@ import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.filter.ActiveFilter;
 import org.mailrewind.shard.machine.ShardStateMachine;
+import org.mailrewind.shard.maintenance.MaintainedReplica;
+import org.mailrewind.shard.maintenance.Maintenance;
+import org.mailrewind.shard.maintenance.ReplicaDigests;
+import org.mailrewind.shard.maintenance.Scrubber;
 import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.shard.recovery.GapService;
+import org.mailrewind.shard.recovery.KeptData;
+import org.mailrewind.shard.recovery.ValueRepairer;
+import org.mailrewind.shard.replica.Failures;
+import org.mailrewind.shard.replica.NodeResources;
+import org.mailrewind.shard.replica.Proposer;
+import org.mailrewind.shard.replica.ShardAccess;
+import org.mailrewind.shard.request.ControlService;
+import org.mailrewind.shard.request.MailboxService;
+import org.mailrewind.shard.request.ServingReplica;
+import org.mailrewind.shard.request.Watches;
 import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's replica of one shard: its database, state machine and Raft group, and what it runs while leading. */
-final class ShardReplica implements Scrubber.Target, AutoCloseable {
+final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.Target, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     private final int shard;
@@ -111,26 +127,24 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         }
     }
 
-    static String getGroupId(int shard) {
-        return "shard-" + shard;
-    }
-
     void start(List<NodeAddress> initialVoters) throws IOException {
         long position = stateMachine.getStoppedState().getPosition();
         List<HistoryGap> gaps = stateMachine.getStoppedState().listGaps();
-        RaftGroup<Entry, List<Object>> started = raftNode.startGroup(getGroupId(shard), initialVoters, stateMachine);
+        RaftGroup<Entry, List<Object>> started =
+                raftNode.startGroup(ShardAccess.getGroupId(shard), initialVoters, stateMachine);
         if (!started.isDamaged()) {
             gapService.recordAppliedPosition(position, gaps, started.getTerm());
         }
         group.complete(started);
     }
 
-    int getShard() {
+    @Override
+    public int getShard() {
         return shard;
     }
 
-    /** Leadership can begin before {@link #start} returns, so a worker may wait here for a moment. */
-    RaftGroup<Entry, List<Object>> getGroup() {
+    @Override
+    public RaftGroup<Entry, List<Object>> getGroup() {
         return group.join();
     }
 
@@ -154,25 +168,23 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         }
     }
 
-    boolean isLeading() {
+    @Override
+    public boolean isLeading() {
         return leading;
     }
 
-    CompletableFuture<Void> readBarrier() {
+    @Override
+    public CompletableFuture<Void> readBarrier() {
         return getGroup().readBarrier();
     }
 
-    /**
-     * Runs a leader's {@code reader} on the calling thread, on a view of the local state.
-     *
-     * @throws RaftException with OUTCOME_UNKNOWN if the rows have been replaced since the last leadership
-     */
-    <T> T read(Function<ShardView, T> reader) {
+    @Override
+    public <T> T read(Function<ShardView, T> reader) {
         return readAndClose(new ShardView(database.openSnapshot()), reader);
     }
 
-    /** Like {@link #read}, for a scan that must not displace the clients' blocks from the cache. */
-    <T> T scan(Function<ShardView, T> reader) {
+    @Override
+    public <T> T scan(Function<ShardView, T> reader) {
         return readAndClose(openBulkView(), reader);
     }
 
@@ -192,7 +204,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         }
     }
 
-    ShardView openBulkView() {
+    @Override
+    public ShardView openBulkView() {
         return new ShardView(database.openBulkSnapshot(), stateMachine.getReplaySegments());
     }
 
@@ -201,7 +214,6 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return database;
     }
 
-    /** Repairs a damaged value in place, and otherwise acts like {@link #rebuildIfCorrupt}. It does not block. */
     @Override
     public void reportIfCorrupt(Throwable failure) {
         ValuePointer pointer = Failures.findCorruption(failure)
@@ -250,12 +262,13 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         });
     }
 
-    long getTimeMs() {
+    @Override
+    public long getTimeMs() {
         return resources.options.clock().millis();
     }
 
-    /** Returns, on the leader, a level that the shard will have reached when a command that is submitted now applies. */
-    FeatureLevel getFeatureLevel() {
+    @Override
+    public FeatureLevel getFeatureLevel() {
         return knownFeatureLevel.max(resources.options.clusterFeatureLevel().get());
     }
 
@@ -268,15 +281,18 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         }
     }
 
-    ActiveFilter getActiveFilter() {
+    @Override
+    public ActiveFilter getActiveFilter() {
         return activeFilter;
     }
 
-    Proposer getProposer() {
+    @Override
+    public Proposer getProposer() {
         return proposer;
     }
 
-    Watches getWatches() {
+    @Override
+    public Watches getWatches() {
         return watches;
     }
 
@@ -288,7 +304,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return controlService;
     }
 
-    GapService getGapService() {
+    @Override
+    public GapService getGapService() {
         return gapService;
     }
 
@@ -299,12 +316,12 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     /** Keeps the mail that a leader with {@code leaderGaps} may lack. Call it instead of {@link #start}. */
     void keepUnsharedMail(List<Gap> leaderGaps) throws IOException {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica has moved"));
-        long term = raftNode.getLastLogTerm(getGroupId(shard));
+        long term = raftNode.getLastLogTerm(ShardAccess.getGroupId(shard));
         hasLeaderHistory =
                 state -> GapService.describeGaps(state.listGaps(), term).equals(leaderGaps);
         if (!read(hasLeaderHistory::test)) {
             leaderHistory = new KeptData.LeaderHistory(false, leaderGaps);
-            raftNode.keepDiscardedState(getGroupId(shard), stateMachine);
+            raftNode.keepDiscardedState(ShardAccess.getGroupId(shard), stateMachine);
         }
     }
 
@@ -312,7 +329,8 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
         return undo;
     }
 
-    ReplicaDigests getDigests() {
+    @Override
+    public ReplicaDigests getDigests() {
         return digests;
     }
 
@@ -324,7 +342,7 @@ final class ShardReplica implements Scrubber.Target, AutoCloseable {
     @Override
     public void close() {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica did not start"));
-        raftNode.stopGroup(getGroupId(shard));
+        raftNode.stopGroup(ShardAccess.getGroupId(shard));
         if (leading) {
             stateMachine.onLeaderStop();
         }

@@ -29,6 +29,8 @@ import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.shard.maintenance.PasswordHashWrapper;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.ShardUndo;
 
 /**

@@ -16,7 +16,8 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.maintenance.PasswordHashWrapper;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 class PasswordHashWrapperTest {

@@ -56,14 +56,15 @@ import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
-import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.recovery.GapService;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.kv.CopyMarker;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.CopyMarker;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.Snapshot;
+import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.Snapshot;
-import org.mailrewind.store.kv.StorageEngine;
-import org.mailrewind.store.kv.WriteBuffer;
 
 /** Shards with three replicas, on real Raft groups and an in-memory network. */
 @Timeout(180)

@@ -44,12 +44,16 @@ import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
-import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.recovery.KeptData;
+import org.mailrewind.shard.replica.Failures;
+import org.mailrewind.shard.replica.NodeResources;
+import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.replica.WorkerPool;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.StorageEngine;
-import org.mailrewind.store.kv.WriteBuffer;
 
 class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
     private static final int MAX_REQUEST_THREAD_COUNT = 32;

@@ -3,13 +3,13 @@ package org.mailrewind.store;
 import java.util.BitSet;
 
 /** A change of one {@link UidChunk}: the UIDs whose bits are cleared, and the bits that are then set. */
-record ChunkDelta(BitSet cleared, UidChunk added) {
-    ChunkDelta() {
+public record ChunkDelta(BitSet cleared, UidChunk added) {
+    public ChunkDelta() {
         this(new BitSet(), new UidChunk());
     }
 
     /** Updates the folder's indexes and message counts. */
-    void applyTo(FolderTable folders, Folder folder, long chunkIndex) {
+    public void applyTo(FolderTable folders, Folder folder, long chunkIndex) {
         if (cleared.isEmpty() && added.present().isEmpty()) {
             return;
         }
@@ -24,7 +24,7 @@ record ChunkDelta(BitSet cleared, UidChunk added) {
     }
 
     /** Extends {@code span}, which lies in lower chunks, to the messages that change and keep their UID. */
-    StageSummary.UidSpan extendUpdatedSpan(StageSummary.UidSpan span, long chunkIndex) {
+    public StageSummary.UidSpan extendUpdatedSpan(StageSummary.UidSpan span, long chunkIndex) {
         BitSet updatedBits = (BitSet) cleared.clone();
         updatedBits.and(added.present());
         long baseUid = chunkIndex * UidChunk.UID_COUNT;

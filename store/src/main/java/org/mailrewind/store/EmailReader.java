@@ -11,6 +11,8 @@ import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.store.body.Base64Run;
+import org.mailrewind.store.body.BodyRow;
 import org.mailrewind.store.kv.Cursor;
 
 /**

@@ -20,6 +20,8 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.body.BodyRows;
+import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
@@ -212,7 +214,7 @@ public final class EmailTable {
     }
 
     /** Reads in one batch the rows for which {@link #updateUsage} is about to be called. */
-    void prefetchEmails(List<EmailId> ids) {
+    public void prefetchEmails(List<EmailId> ids) {
         List<byte @Nullable []> values = AdjacentRows.getAll(
                 rows,
                 STATE,
@@ -231,7 +233,7 @@ public final class EmailTable {
     }
 
     /** Changes an email's usage, and returns the change of the retained bytes. */
-    long updateUsage(EmailId id, UnaryOperator<Usage> change) {
+    public long updateUsage(EmailId id, UnaryOperator<Usage> change) {
         StoredEmail prefetched = prefetchedEmails.remove(id);
         StoredEmail before = prefetched != null ? prefetched : get(id);
         StoredEmail after = before.withUsage(change.apply(before.usage()));

@@ -12,7 +12,7 @@ import org.mailrewind.store.kv.Family;
  *
  * @param windowMs the configured retention window
  */
-record ExpiryPolicy(ShardReader shard, long windowMs) {
+public record ExpiryPolicy(ShardReader shard, long windowMs) {
     private static final long UPLOAD_TIMEOUT_MS = Duration.ofHours(1).toMillis();
     private static final long MIN_UPLOAD_TIMEOUT_MS = Duration.ofMinutes(1).toMillis();
 
@@ -22,7 +22,7 @@ record ExpiryPolicy(ShardReader shard, long windowMs) {
     }
 
     /** While there is an overlay, a base row does not tell the whole truth. */
-    static boolean isSettled(MailboxHead head) {
+    public static boolean isSettled(MailboxHead head) {
         return head.stageState == MailboxHead.STAGE_NONE;
     }
 

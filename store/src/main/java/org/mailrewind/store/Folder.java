@@ -16,34 +16,33 @@ public final class Folder {
     private static final int ID_IS_AMBIGUOUS = 8;
     private static final int HAS_RESERVED_UIDS = 16;
 
-    final long id;
-    String name;
+    public final long id;
+    public String name;
     long uidValidity;
-    long uidNext = 1;
+    public long uidNext = 1;
     /** The source of an unfinished import may have used the UIDs below this one, so only imported messages get them. */
     long reservedUidNext;
     /** Each verb that clients can notice adds 1. A published stage adds more. */
-    long highestModseq = 1;
+    public long highestModseq = 1;
     /** The position of the last such verb, whose history row links to the one before. A staged cutover does not count. */
-    long lastChangePosition;
+    public long lastChangePosition;
 
-    int messageCount;
+    public int messageCount;
     int unseenCount;
     int deletedCount;
-    long sizeBytes;
+    public long sizeBytes;
     long firstRecentUid = 1;
     int recentCount;
     /** A cutover has retired UIDs of this folder. */
-    boolean hasRedirects;
+    public boolean hasRedirects;
     /** No message of this folder has had a keyword, so listing the keywords needs no iterator. */
-    boolean keywordFree = true;
+    public boolean keywordFree = true;
     /** The highest chunk is part of this row: most writes touch it, and most folders have no other. */
     long tailChunkIndex;
 
     UidChunk tailChunk = new UidChunk();
 
-    @Nullable
-    StageSummary lastStage;
+    public @Nullable StageSummary lastStage;
 
     /** How many of the shard's gaps this folder includes. */
     int gapCount;
@@ -60,7 +59,7 @@ public final class Folder {
     /** The MODSEQs strictly between {@code before} and {@code after}. */
     private record SkippedModseqs(long before, long after) {}
 
-    Folder(long id, String name, long uidValidity) {
+    public Folder(long id, String name, long uidValidity) {
         this.id = id;
         this.name = name;
         this.uidValidity = uidValidity;
@@ -157,7 +156,7 @@ public final class Folder {
     }
 
     /** Returns the next UID for a message that does not keep an imported one. */
-    long getNextUnreservedUid() {
+    public long getNextUnreservedUid() {
         return Math.max(uidNext, reservedUidNext);
     }
 
@@ -184,7 +183,7 @@ public final class Folder {
         return this;
     }
 
-    static Folder decode(long id, byte[] value) {
+    public static Folder decode(long id, byte[] value) {
         Decoder in = new Decoder(value);
         Folder folder = new Folder(id, in.readString(), in.readVarint());
         folder.uidNext = in.readVarint();
@@ -215,7 +214,7 @@ public final class Folder {
         return folder;
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder(128)
                 .putString(name)
                 .putVarint(uidValidity)

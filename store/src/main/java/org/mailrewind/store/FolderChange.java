@@ -8,4 +8,4 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * @param previousPosition the verb that changed the folder before
  * @param uids the UIDs that appeared, changed flags or disappeared, in any order
  */
-record FolderChange(long folderId, long previousPosition, LongArrayList uids) {}
+public record FolderChange(long folderId, long previousPosition, LongArrayList uids) {}

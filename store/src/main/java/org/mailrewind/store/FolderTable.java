@@ -193,7 +193,7 @@ public final class FolderTable {
         return FolderNames.isPermanent(name) ? head.firstFolderId != 1 : head.nextFolderId != head.folderCount + 1L;
     }
 
-    Folder create(long id, String name, long timeMs) {
+    public Folder create(long id, String name, long timeMs) {
         Folder folder = cache(new Folder(id, name, head.allocateUidValidity(timeMs)));
         folder.gapCount = gaps.size();
         folder.isIdAmbiguous = folder.gapCount > 0;
@@ -208,7 +208,7 @@ public final class FolderTable {
         putName(cache(folder));
     }
 
-    void remove(Folder folder) {
+    public void remove(Folder folder) {
         if (folder.messageCount != 0 || FolderNames.isPermanent(folder.name)) {
             throw new IllegalStateException("folder " + folder.name + " of " + mailbox + " is permanent or not empty");
         }
@@ -224,7 +224,7 @@ public final class FolderTable {
         }
     }
 
-    void setSubscribed(String name, boolean subscribed) {
+    public void setSubscribed(String name, boolean subscribed) {
         if (isSubscribed(name) == subscribed) {
             return;
         }
@@ -255,7 +255,7 @@ public final class FolderTable {
         }
     }
 
-    static void putKeyword(Rows rows, MailboxId mailbox, long folderId, String keyword) {
+    public static void putKeyword(Rows rows, MailboxId mailbox, long folderId, String keyword) {
         byte[] key = Keys.start(mailbox, Keys.KEYWORD)
                 .putOrdered(folderId)
                 .putRaw(keyword.toLowerCase(Locale.ROOT).getBytes(UTF_8))
@@ -306,12 +306,12 @@ public final class FolderTable {
     }
 
     /** Keeps {@link #flush} from writing a changed folder. Returns false if the folder has been removed since. */
-    boolean unmarkDirty(Folder folder) {
+    public boolean unmarkDirty(Folder folder) {
         return dirtyFolders.remove(folder);
     }
 
     /** Writes the folders that have changed. */
-    void flush() {
+    public void flush() {
         for (Folder folder : dirtyFolders) {
             rows.put(STATE, Keys.of(mailbox, Keys.FOLDER, folder.id), folder.encode());
         }

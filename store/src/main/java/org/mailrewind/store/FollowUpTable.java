@@ -63,7 +63,7 @@ public final class FollowUpTable {
     }
 
     /** Queues the task of each undo whose notice is behind. The tasks of a deleted mailbox are cancelled. */
-    static void restoreTasks(Rows rows, MailboxId mailbox) {
+    public static void restoreTasks(Rows rows, MailboxId mailbox) {
         for (long undo = findNextUndo(rows, mailbox, 0); undo != 0; undo = findNextUndo(rows, mailbox, undo)) {
             FollowUpTable table = new FollowUpTable(rows, mailbox, undo);
             table.updateTask(table.getStatus());

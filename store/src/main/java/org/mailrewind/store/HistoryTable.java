@@ -32,7 +32,7 @@ import org.mailrewind.store.kv.Rows;
  */
 public final class HistoryTable {
     /** Beyond these bounds, scanning the folder is cheaper than following its links. */
-    static final int MAX_FOLLOWED_LINK_COUNT = 4096;
+    public static final int MAX_FOLLOWED_LINK_COUNT = 4096;
 
     private static final int MAX_CHANGED_UID_COUNT = 65_536;
 
@@ -40,7 +40,7 @@ public final class HistoryTable {
     private final MailboxId mailbox;
     private final MailboxHead head;
 
-    HistoryTable(Rows rows, MailboxId mailbox, MailboxHead head) {
+    public HistoryTable(Rows rows, MailboxId mailbox, MailboxHead head) {
         this.head = head;
         this.rows = rows;
         this.mailbox = mailbox;
@@ -202,7 +202,7 @@ public final class HistoryTable {
      *
      * @param stageId the stage whose rows hold the diff and the layout events, or zero
      */
-    int appendCutover(
+    public int appendCutover(
             long position,
             long timeMs,
             byte[] record,

@@ -6,7 +6,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** The key layout, which is part of the storage format. A comment gives what follows each tag. */
-final class Keys {
+public final class Keys {
     // META: a tag, then the fields.
     static final char COUNTERS = 'C';
     static final char LOST_CONTENT = 'L';
@@ -29,15 +29,15 @@ final class Keys {
 
     // STATE: the mailbox id, a tag, then the fields.
     static final char HEAD = 'A';
-    static final char FOLDER = 'B'; // folder id
+    public static final char FOLDER = 'B'; // folder id
     static final char FOLDER_NAME = 'C'; // name
     static final char SUBSCRIPTION = 'D'; // name
     static final char KEYWORD = 'E'; // folder id, lower-case keyword
     static final char UID_CHUNK = 'F'; // folder id, chunk index
     static final char MESSAGE = 'G'; // folder id, UID
     static final char LOCATION = 'H'; // message id
-    static final char EMAIL = 'I'; // email id
-    static final char MESSAGE_ID_HEADER = 'J'; // hash, email id
+    public static final char EMAIL = 'I'; // email id
+    public static final char MESSAGE_ID_HEADER = 'J'; // hash, email id
     // The value of each row from UID_REDIRECT to UPLOAD starts with the time from which it expires.
     static final char UID_REDIRECT = 'K'; // folder id, UID
     static final char FOLLOW_UP = 'L'; // undo; then a message id for each skipped message
@@ -66,7 +66,7 @@ final class Keys {
     /** The length of a mailbox id and a tag. */
     static final int MAILBOX_PREFIX_BYTES = Long.BYTES + 1;
 
-    static final byte[] EMPTY_VALUE = new byte[0];
+    public static final byte[] EMPTY_VALUE = new byte[0];
 
     private Keys() {}
 
@@ -90,11 +90,11 @@ final class Keys {
         return start(mailbox, tag).build();
     }
 
-    static byte[] of(MailboxId mailbox, char tag, long number) {
+    public static byte[] of(MailboxId mailbox, char tag, long number) {
         return start(mailbox, tag).putOrdered(number).build();
     }
 
-    static byte[] of(MailboxId mailbox, char tag, long first, long second) {
+    public static byte[] of(MailboxId mailbox, char tag, long first, long second) {
         return start(mailbox, tag).putOrdered(first).putOrdered(second).build();
     }
 
@@ -113,12 +113,12 @@ final class Keys {
     }
 
     /** Writes a STATE key without its mailbox id. */
-    static void putSuffix(Encoder out, byte[] key) {
+    public static void putSuffix(Encoder out, byte[] key) {
         out.putVarint(key.length - Long.BYTES).putRaw(key, Long.BYTES, key.length - Long.BYTES);
     }
 
     /** Reads what {@link #putSuffix} wrote, and returns the whole key. */
-    static byte[] readSuffix(Decoder in, MailboxId mailbox) {
+    public static byte[] readSuffix(Decoder in, MailboxId mailbox) {
         byte[] key = new byte[Long.BYTES + in.readInt()];
         ByteBuffer.wrap(key).putLong(0, mailbox.value());
         in.readRaw(key, Long.BYTES);

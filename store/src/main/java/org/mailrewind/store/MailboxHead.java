@@ -6,7 +6,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** A mailbox's scalar state, written with every verb. It outlives the mailbox, so that no folder id is used twice. */
-final class MailboxHead {
+public final class MailboxHead {
     /** The life cycle of a staged cutover's rows. Stored by number. */
     static final int STAGE_NONE = 0;
 
@@ -16,30 +16,30 @@ final class MailboxHead {
 
     private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
 
-    long version;
-    long verbCount;
-    long usedBytes;
-    long messageCount;
+    public long version;
+    public long verbCount;
+    public long usedBytes;
+    public long messageCount;
     long quotaBytes;
     /** The permanent folders have consecutive ids from this one, and have no row until they change. */
-    long firstFolderId;
+    public long firstFolderId;
 
-    long nextFolderId = 1;
+    public long nextFolderId = 1;
     long permanentUidValidity;
-    long lastUidValidity;
+    public long lastUidValidity;
     int folderCount;
     int subscriptionCount;
-    long lastUndo;
-    int stageState;
-    boolean deleted;
-    long deletionPosition;
+    public long lastUndo;
+    public int stageState;
+    public boolean deleted;
+    public long deletionPosition;
     /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
-    boolean reclaimed;
+    public boolean reclaimed;
     /**
      * The number of writes of this row at {@code RELEASE_0_2} or later. A cutover applies only at the count from which it
      * was computed. While it is zero, the row has the format of release 0.1.0, which ends before this field.
      */
-    long writeCount;
+    public long writeCount;
 
     /** How often the sessions of this address have been revoked. */
     long revocationCount;
@@ -59,7 +59,7 @@ final class MailboxHead {
     /** The shard's id salt when the mailbox was created. Stored only if it is positive. */
     int idSalt;
 
-    static MailboxHead decode(byte[] value) {
+    public static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
         MailboxHead head = new MailboxHead();
         head.version = in.readVarint();
@@ -93,7 +93,7 @@ final class MailboxHead {
         return head;
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder(64)
                 .putVarint(version)
                 .putVarint(verbCount)
@@ -137,7 +137,7 @@ final class MailboxHead {
     }
 
     /** Ends the sessions that have logged in so far. Below RELEASE_0_2, front-ends compare the password hash instead. */
-    void revokeLogins(FeatureLevel level) {
+    public void revokeLogins(FeatureLevel level) {
         if (level.isAtLeast(FeatureLevel.RELEASE_0_2)) {
             revocationCount++;
         }

@@ -29,6 +29,7 @@ import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.store.StoredEmail.Usage;
+import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.kv.AdjacentRows;
 
 /**
@@ -159,7 +160,7 @@ public final class MailboxWriter extends StoredMailbox {
         return releasedStage;
     }
 
-    Overlay getOverlay() {
+    public Overlay getOverlay() {
         if (overlay == null) {
             overlay = new Overlay(shard, this);
         }
@@ -404,12 +405,12 @@ public final class MailboxWriter extends StoredMailbox {
         }
 
         @Override
-        long getFolderId(String name) {
+        protected long getFolderId(String name) {
             return folders.get(name).id;
         }
 
         @Override
-        long allocateUid(long folderId) {
+        protected long allocateUid(long folderId) {
             Folder folder = folders.get(folderId);
             if (!keepsImportedUid) {
                 folder.uidNext = folder.getNextUnreservedUid();
@@ -418,27 +419,27 @@ public final class MailboxWriter extends StoredMailbox {
         }
 
         @Override
-        long getModseq(long folderId) {
+        protected long getModseq(long folderId) {
             return getVerbModseq(folders.get(folderId));
         }
 
         @Override
-        Arrival getArrival() {
+        protected Arrival getArrival() {
             return shard.getArrival();
         }
 
         @Override
-        long getCutoverUndo() {
+        protected long getCutoverUndo() {
             return cutoverUndo;
         }
 
         @Override
-        boolean isForwarded(StoredMessage message) {
+        protected boolean isForwarded(StoredMessage message) {
             return forwardedIds.contains(message.id());
         }
 
         @Override
-        void forwardUid(StoredMessage message, UidRedirect.State state) {
+        protected void forwardUid(StoredMessage message, UidRedirect.State state) {
             Folder folder = folders.get(message.folderId());
             folder.hasRedirects = true;
             messages.putRedirect(

@@ -6,34 +6,34 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 
 /** Gives a changed message its UID and MODSEQ. Live verbs and cutovers differ only in where those come from. */
-abstract class MessagePlacer {
+public abstract class MessagePlacer {
     private final ShardReader shard;
 
-    MessagePlacer(ShardReader shard) {
+    public MessagePlacer(ShardReader shard) {
         this.shard = shard;
     }
 
-    abstract long getFolderId(String name);
+    protected abstract long getFolderId(String name);
 
-    abstract long allocateUid(long folderId);
+    protected abstract long allocateUid(long folderId);
 
     /** Returns the MODSEQ of this change in a folder. */
-    abstract long getModseq(long folderId);
+    protected abstract long getModseq(long folderId);
 
     /** Returns the arrival of a message that this change puts into a folder. */
-    abstract Arrival getArrival();
+    protected abstract Arrival getArrival();
 
     /** Returns the undo whose cutover makes the change, or zero. */
-    abstract long getCutoverUndo();
+    protected abstract long getCutoverUndo();
 
     /** Returns whether the verb names the message through a retired UID. */
-    abstract boolean isForwarded(StoredMessage message);
+    protected abstract boolean isForwarded(StoredMessage message);
 
     /** Records that the message's present UID leads to it from now on. */
-    abstract void forwardUid(StoredMessage message, UidRedirect.State state);
+    protected abstract void forwardUid(StoredMessage message, UidRedirect.State state);
 
     /** Returns the row of {@code message}, whose previous row is {@code before}. */
-    final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
+    public final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
         long folderId = getFolderId(message.folder());
         if (before == null) {
             return relocate(StoredMessage.create(message, emails.get(message.emailId())), folderId, 0);
@@ -46,7 +46,7 @@ abstract class MessagePlacer {
     }
 
     /** Lets the shard refuse to copy or move a message that a cutover removes, if a client can know its UID. */
-    final void recordRemoval(StoredMessage message) {
+    public final void recordRemoval(StoredMessage message) {
         if (getCutoverUndo() != 0 && storesRedirectState() && message.isKnownToClients()) {
             forwardUid(message, UidRedirect.State.REMOVED);
         }
@@ -57,7 +57,7 @@ abstract class MessagePlacer {
         return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
     }
 
-    static long checkUid(long uid) {
+    public static long checkUid(long uid) {
         if (uid > Folder.MAX_UID) {
             throw new IllegalStateException("the folder has used all its UIDs; move its messages to a new folder");
         }

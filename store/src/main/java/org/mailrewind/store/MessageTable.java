@@ -19,7 +19,7 @@ public final class MessageTable {
     private final Rows rows;
     private final MailboxId mailbox;
 
-    MessageTable(Rows rows, MailboxId mailbox) {
+    public MessageTable(Rows rows, MailboxId mailbox) {
         this.rows = rows;
         this.mailbox = mailbox;
     }
@@ -76,7 +76,7 @@ public final class MessageTable {
     }
 
     /** Replaces {@code before} with {@code after}. Either can be absent. */
-    void replace(@Nullable StoredMessage before, @Nullable StoredMessage after) {
+    public void replace(@Nullable StoredMessage before, @Nullable StoredMessage after) {
         boolean sameUid = before != null && after != null && hasSameUid(before, after);
         if (before != null && !sameUid) {
             rows.delete(STATE, getMessageKey(mailbox, before));
@@ -126,11 +126,11 @@ public final class MessageTable {
         return Keys.of(mailbox, Keys.LOCAL_DELETION, id.value());
     }
 
-    void putRedirect(long folderId, UidRedirect redirect) {
+    public void putRedirect(long folderId, UidRedirect redirect) {
         rows.put(STATE, Keys.of(mailbox, Keys.UID_REDIRECT, folderId, redirect.uid()), redirect.encode());
     }
 
-    static boolean hasSameUid(StoredMessage first, StoredMessage second) {
+    public static boolean hasSameUid(StoredMessage first, StoredMessage second) {
         return first.folderId() == second.folderId() && first.uid() == second.uid();
     }
 

@@ -8,9 +8,9 @@ import org.mailrewind.model.proto.DomainWording;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.model.proto.NoticeWording;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Rows;
-import org.mailrewind.store.kv.WriteBuffer;
 import org.mailrewind.store.notice.NoticeRenderer;
 
 /**

@@ -14,14 +14,14 @@ import org.mailrewind.store.kv.Rows;
  * The life cycle of a mailbox's overlay, which holds the rows of a staged cutover. Reads ignore it while it is open,
  * and consult it from its publication until it has been folded into the base.
  */
-final class Overlay {
+public final class Overlay {
     /** Folding this many rows occupies the apply thread about as long as a staged part does. */
-    static final int SETTLE_ROW_COUNT = 2048;
+    public static final int SETTLE_ROW_COUNT = 2048;
 
     private static final int SETTLE_SIZE_BYTES = 1 << 20;
     private static final int RELEASED_SETTLE_ROW_COUNT = 400;
 
-    final StageHeader header;
+    public final StageHeader header;
 
     private final MailboxWriter mailbox;
     private final Rows rows;
@@ -35,7 +35,7 @@ final class Overlay {
     }
 
     /** Returns whether stage {@code stageId} is open and has exactly the parts before {@code partIndex}. */
-    static boolean expectsPart(StoredMailbox mailbox, long stageId, int partIndex) {
+    public static boolean expectsPart(StoredMailbox mailbox, long stageId, int partIndex) {
         return mailbox.hasOpenStage()
                 && Arrays.equals(
                         mailbox.rows.get(STATE, Keys.of(mailbox.id, Keys.STAGE_PROGRESS)),
@@ -43,7 +43,7 @@ final class Overlay {
     }
 
     /** Counts a part, and returns false if it is not the next one. Part 0 opens its stage if there is no overlay. */
-    boolean admitPart(long undo, long stageId, int partIndex) {
+    public boolean admitPart(long undo, long stageId, int partIndex) {
         if (partIndex == 0 && !mailbox.hasOverlay()) {
             open(undo, stageId);
             mailbox.flush();
@@ -69,12 +69,12 @@ final class Overlay {
         return mailbox.hasOpenStage();
     }
 
-    void publish() {
+    public void publish() {
         close(MailboxHead.STAGE_PUBLISHED);
     }
 
     /** Discards the stage, if it is open. */
-    void discard() {
+    public void discard() {
         if (isOpen()) {
             header.discardedIds.add(header.stageId);
             header.folders.clear();
@@ -84,7 +84,7 @@ final class Overlay {
     }
 
     /** Folds some rows of a published stage, or deletes some of a discarded one. Returns whether none remain. */
-    boolean settle() {
+    public boolean settle() {
         boolean published = mailbox.head.stageState == MailboxHead.STAGE_PUBLISHED;
         if (published || mailbox.head.stageState == MailboxHead.STAGE_DISCARDED) {
             // Release 0.1.0 staged its records outside the overlay.
@@ -101,7 +101,7 @@ final class Overlay {
         return true;
     }
 
-    void flush() {
+    public void flush() {
         header.write(rows, id);
     }
 

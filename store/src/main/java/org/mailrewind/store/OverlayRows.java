@@ -14,7 +14,7 @@ import org.mailrewind.store.kv.Rows;
  * One mailbox's STATE rows as changed by its overlay, in which a staged cutover writes. An overlay row has the key of
  * the row that it replaces behind {@link Keys#OVERLAY}; its value is empty for a deletion, or a marker and the value.
  */
-final class OverlayRows implements Rows {
+public final class OverlayRows implements Rows {
     private final Rows base;
     private final boolean published;
 
@@ -98,7 +98,7 @@ final class OverlayRows implements Rows {
                 || tag == Keys.TRACKED_ID;
     }
 
-    static byte[] toOverlayKey(byte[] key) {
+    public static byte[] toOverlayKey(byte[] key) {
         byte[] overlayKey = Arrays.copyOf(key, key.length + 1);
         overlayKey[Long.BYTES] = Keys.OVERLAY;
         System.arraycopy(key, Long.BYTES, overlayKey, Long.BYTES + 1, key.length - Long.BYTES);
@@ -106,7 +106,7 @@ final class OverlayRows implements Rows {
     }
 
     /** @param value null for a deletion */
-    static byte[] toOverlayValue(byte @Nullable [] value) {
+    public static byte[] toOverlayValue(byte @Nullable [] value) {
         return value == null
                 ? Keys.EMPTY_VALUE
                 : new Encoder(value.length + 1).putByte(1).putRaw(value).build();

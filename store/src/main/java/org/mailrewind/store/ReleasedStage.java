@@ -313,7 +313,7 @@ public final class ReleasedStage {
         }
 
         @Override
-        long getFolderId(String name) {
+        protected long getFolderId(String name) {
             Folder folder = live.folders.find(name);
             long folderId = folder != null ? folder.id : findFolderId(name);
             if (folderId == 0) {
@@ -324,32 +324,32 @@ public final class ReleasedStage {
         }
 
         @Override
-        long allocateUid(long folderId) {
+        protected long allocateUid(long folderId) {
             return getStagedFolder(folderId).uidNext++;
         }
 
         @Override
-        long getModseq(long folderId) {
+        protected long getModseq(long folderId) {
             return getStagedFolder(folderId).modseq;
         }
 
         @Override
-        Arrival getArrival() {
+        protected Arrival getArrival() {
             return shard.getArrival();
         }
 
         @Override
-        long getCutoverUndo() {
+        protected long getCutoverUndo() {
             return header.undo;
         }
 
         @Override
-        boolean isForwarded(StoredMessage message) {
+        protected boolean isForwarded(StoredMessage message) {
             return false;
         }
 
         @Override
-        void forwardUid(StoredMessage message, UidRedirect.State state) {
+        protected void forwardUid(StoredMessage message, UidRedirect.State state) {
             StagedFolder folder = getStagedFolder(message.folderId());
             folder.hasRedirects = true;
             stagedMessages.putRedirect(

@@ -62,7 +62,7 @@ public final class ReturnFolderTable {
     }
 
     /** Gives the rows the folders of {@code repaired}, at the cutover of {@code undo}. */
-    void applyCutover(long undo, PendingReturns repaired) {
+    public void applyCutover(long undo, PendingReturns repaired) {
         Map<MessageId, PendingReturn> entries = new TreeMap<>(repaired.getEntries());
         if (repaired.hasReplayedCutover()) {
             try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, MESSAGE_SECTION))) {

@@ -8,7 +8,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** The shard's scalar state: one row, written with every batch. */
-final class ShardCounters {
+public final class ShardCounters {
     /**
      * Starts the row while it describes part of an entry. Earlier releases, which would apply those commands again, read
      * it as a storage format that they must refuse.
@@ -33,7 +33,7 @@ final class ShardCounters {
     /** Follows {@code timeMs}, but no faster than leaders observe monotonic time to pass. */
     long retentionClockMs;
     /** The uncompressed size of the history and of the emails without a message. */
-    long retainedBytes;
+    public long retainedBytes;
 
     long mailboxCount;
     boolean overBudget;

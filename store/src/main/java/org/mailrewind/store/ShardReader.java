@@ -38,7 +38,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** A filter version, with the undo whose commit activated it or zero. */
     public record StoredFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {}
 
-    final Rows rows;
+    public final Rows rows;
     private volatile SaltRange cachedSaltRange = SaltRange.EMPTY;
 
     ShardReader(Rows rows) {
@@ -340,8 +340,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return head == null || head.reclaimed ? null : new StoredMailbox(this, rows, id, head);
     }
 
-    @Nullable
-    MailboxHead findHead(MailboxId id) {
+    public @Nullable MailboxHead findHead(MailboxId id) {
         byte[] value = rows.get(STATE, Keys.of(id, Keys.HEAD));
         if (value == null) {
             return null;

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeSettings;
-import org.mailrewind.store.kv.BodySegment;
-import org.mailrewind.store.kv.BodySegmentTable;
+import org.mailrewind.store.body.BodySegment;
+import org.mailrewind.store.body.BodySegmentTable;
+import org.mailrewind.store.database.Snapshot;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.Snapshot;
 import org.mailrewind.store.segment.ReplaySegments;
 
 /** A shard as of one applied batch. It keeps overwritten rows on disk, so close it within seconds. */

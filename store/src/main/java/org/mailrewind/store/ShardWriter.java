@@ -12,10 +12,11 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
-import org.mailrewind.store.kv.WriteBuffer;
 import org.mailrewind.store.segment.ReplaySegments;
 
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
@@ -27,8 +28,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** A power of 2, far above the number of mailboxes written between preparing a cutover and applying it. */
     private static final int WRITE_POSITION_SLOT_COUNT = 16_384;
 
-    final ChangeListener listener;
-    ShardCounters counters;
+    public final ChangeListener listener;
+    public ShardCounters counters;
     private final WriteBuffer buffer;
     private final ReplaySegments replaySegments;
     /** By the low bits of a mailbox id: a shard position that no write of the mailbox's head came after. Not replicated. */
@@ -169,7 +170,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** See {@link WriteBuffer#deferIndexing}. */
-    void deferIndexing() {
+    public void deferIndexing() {
         buffer.deferIndexing();
     }
 
@@ -196,7 +197,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Writes a mailbox's head and counts the write. Each change of its folders, messages or emails ends with this. */
-    void putHead(MailboxId id, MailboxHead head) {
+    public void putHead(MailboxId id, MailboxHead head) {
         if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             head.writeCount++;
         }
@@ -205,7 +206,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Returns false only if a view at shard position {@code viewPosition} has every write of the mailbox's head. */
-    boolean mayHaveWrittenSince(MailboxId id, long viewPosition) {
+    public boolean mayHaveWrittenSince(MailboxId id, long viewPosition) {
         return lastWritePositions[getWritePositionSlot(id)] >= viewPosition || viewPosition > counters.position;
     }
 
@@ -214,12 +215,12 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** Returns the arrival of a message that the latest verb puts into a folder. */
-    Arrival getArrival() {
+    public Arrival getArrival() {
         return counters.tracksArrivals() ? new Arrival(counters.position, counters.timeMs) : Arrival.UNKNOWN;
     }
 
     /** Returns the position of a mailbox's next verb. The same command must write its history row, for good. */
-    long allocatePosition(MailboxId mailbox, long previousPosition) {
+    public long allocatePosition(MailboxId mailbox, long previousPosition) {
         replaySegments.getRecentVerbs().addVerb(counters.position + 1, mailbox.value(), previousPosition);
         if (counters.indexedTimeMs != counters.timeMs) {
             counters.indexedTimeMs = counters.timeMs;

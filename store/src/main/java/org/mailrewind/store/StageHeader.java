@@ -12,7 +12,7 @@ import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Rows;
 
 /** The scalar state of a mailbox's latest stage. Only {@link ReleasedStage} reads the folders and the discarded ids. */
-final class StageHeader {
+public final class StageHeader {
     /** What a stage has reserved in a folder, which may not exist yet. */
     static final class StagedFolder {
         String name = "";
@@ -26,7 +26,7 @@ final class StageHeader {
     }
 
     long undo;
-    long stageId;
+    public long stageId;
     /** The undo's discarded stages. A late command of one must not start it again, with most of its rows missing. */
     final LongList discardedIds = new LongArrayList();
 
@@ -36,7 +36,7 @@ final class StageHeader {
 
     final Map<Long, StagedFolder> folders = new TreeMap<>();
 
-    static StageHeader read(Rows rows, MailboxId mailbox) {
+    public static StageHeader read(Rows rows, MailboxId mailbox) {
         StageHeader header = new StageHeader();
         byte[] value = rows.get(STATE, Keys.of(mailbox, Keys.STAGE));
         if (value == null) {

@@ -16,7 +16,7 @@ import org.mailrewind.store.kv.Encoder;
 public record StageSummary(long previousModseq, long modseq, UidSpan added, UidSpan updated, boolean isLinked) {
     /** The UIDs from {@code start} to {@code end} exclusive. */
     public record UidSpan(long start, long end) {
-        static final UidSpan EMPTY = new UidSpan(0, 0);
+        public static final UidSpan EMPTY = new UidSpan(0, 0);
 
         public boolean isEmpty() {
             return start >= end;

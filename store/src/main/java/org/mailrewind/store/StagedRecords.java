@@ -32,7 +32,7 @@ import org.mailrewind.store.kv.StorageException;
  * A stage's records, which become the body of its Cutover in the history. A value is the shard's
  * position when it was staged, and a piece of the serialized diff. The pieces add up to the whole diff.
  */
-record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
+public record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
     /** The kinds of row. The pieces of the first three are those of the diff. */
     static final int MESSAGE = 0;
 
@@ -58,12 +58,12 @@ record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
         putPiece(kind, id, record.build().toByteArray(), position);
     }
 
-    void putChangePage(int pageIndex, MailboxDiff page, long position) {
+    public void putChangePage(int pageIndex, MailboxDiff page, long position) {
         putPiece(MESSAGE, pageIndex, page.toByteArray(), position);
     }
 
     /** @param events has only layout events */
-    void putLayout(MailboxDiff layoutDiff, HistoryRecord events, long position) {
+    public void putLayout(MailboxDiff layoutDiff, HistoryRecord events, long position) {
         putPieces(LAYOUT_DIFF, layoutDiff.toByteArray(), position);
         putPieces(LAYOUT_EVENTS, events.toByteArray(), position);
     }

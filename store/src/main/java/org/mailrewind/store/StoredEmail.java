@@ -47,7 +47,8 @@ public record StoredEmail(
         public static final Usage NONE = new Usage(0, 0, 0, false);
     }
 
-    static StoredEmail createNotice(int sizeBytes, int headerSizeBytes, long timeMs, String messageId, long undo) {
+    public static StoredEmail createNotice(
+            int sizeBytes, int headerSizeBytes, long timeMs, String messageId, long undo) {
         return new StoredEmail(
                 sizeBytes,
                 headerSizeBytes,
@@ -82,7 +83,7 @@ public record StoredEmail(
         return isShared() ? sharedOffset : 0;
     }
 
-    StoredEmail withUsage(Usage newUsage) {
+    public StoredEmail withUsage(Usage newUsage) {
         return new StoredEmail(
                 sizeBytes,
                 headerSizeBytes,
@@ -101,7 +102,7 @@ public record StoredEmail(
         return usage.messageCount() == 0 ? sizeBytes : 0;
     }
 
-    static StoredEmail decode(byte[] value) {
+    public static StoredEmail decode(byte[] value) {
         Decoder in = new Decoder(value);
         int sizeBytes = in.readInt();
         int headerSizeBytes = in.readInt();
@@ -124,7 +125,7 @@ public record StoredEmail(
                 new Usage(in.readVarint(), in.readVarint(), in.readVarint(), in.readBoolean()));
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder(64)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)

@@ -16,16 +16,16 @@ import org.mailrewind.store.kv.Rows;
 
 /** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */
 public sealed class StoredMailbox permits MailboxWriter {
-    final ShardReader reader;
-    final Rows rows;
-    final MailboxId id;
-    final MailboxHead head;
-    final FolderTable folders;
-    final MessageTable messages;
-    final EmailTable emails;
-    final HistoryTable history;
+    public final ShardReader reader;
+    public final Rows rows;
+    public final MailboxId id;
+    public final MailboxHead head;
+    public final FolderTable folders;
+    public final MessageTable messages;
+    public final EmailTable emails;
+    public final HistoryTable history;
 
-    StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
+    public StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
         this.reader = reader;
         this.rows = head.stageState == MailboxHead.STAGE_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
         this.id = id;

@@ -35,7 +35,7 @@ public record StoredMessage(
     private static final int HAS_ZONE = 0x40;
 
     /** Returns a message that has not been shown, and has no UID yet. */
-    static StoredMessage create(Message message, StoredEmail email) {
+    public static StoredMessage create(Message message, StoredEmail email) {
         return new StoredMessage(
                 0,
                 0,
@@ -82,7 +82,7 @@ public record StoredMessage(
                 arrival);
     }
 
-    StoredMessage withLocation(
+    public StoredMessage withLocation(
             long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo, Arrival newArrival) {
         return new StoredMessage(
                 newFolderId,
@@ -102,7 +102,7 @@ public record StoredMessage(
                 newArrival);
     }
 
-    StoredMessage withShown(ShownLevel level) {
+    public StoredMessage withShown(ShownLevel level) {
         return new StoredMessage(
                 folderId,
                 uid,

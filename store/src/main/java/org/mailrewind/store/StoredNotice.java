@@ -19,9 +19,9 @@ import org.mailrewind.store.notice.NoticeRenderer;
  * <p>The root row holds the {@link NoticeRoot}. Unless that lists every record, the JSON sizes of the change pages and of
  * the folder pages follow, so that a read renders only the pages in its range.
  */
-final class StoredNotice {
-    static final int CHANGE_PAGES = 0;
-    static final int FOLDER_PAGES = 1;
+public final class StoredNotice {
+    public static final int CHANGE_PAGES = 0;
+    public static final int FOLDER_PAGES = 1;
 
     private static final int JSON_BYTES_PER_LINE = 57;
     private static final int LINE_SIZE_BYTES = 78;
@@ -46,11 +46,11 @@ final class StoredNotice {
     }
 
     /** The root's key is a prefix of the pages' keys. */
-    static byte[] getRootKey(MailboxId mailbox, long undo) {
+    public static byte[] getRootKey(MailboxId mailbox, long undo) {
         return Keys.of(mailbox, Keys.NOTICE, undo);
     }
 
-    static byte[] getPageKey(MailboxId mailbox, long undo, int section, int pageIndex) {
+    public static byte[] getPageKey(MailboxId mailbox, long undo, int section, int pageIndex) {
         return Keys.start(mailbox, Keys.NOTICE)
                 .putOrdered(undo)
                 .putByte(section)

@@ -89,7 +89,7 @@ public final class TrackedIdTable {
         putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, position));
     }
 
-    void putRow(TrackedId row) {
+    public void putRow(TrackedId row) {
         Encoder value = new Encoder().putVarint(row.expiryStartMs());
         if (row.isCorrection()) {
             value.putVarint(row.timeMs()).putVarint(row.undo()).putVarint(row.trackingPosition());

@@ -7,18 +7,18 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** The {@link UidIndex} bitmaps of 1,024 consecutive UIDs. They let SELECT and EXPUNGE skip the message rows. */
-record UidChunk(BitSet present, BitSet unseen, BitSet deleted) {
-    static final int UID_COUNT = 1024;
+public record UidChunk(BitSet present, BitSet unseen, BitSet deleted) {
+    public static final int UID_COUNT = 1024;
 
-    UidChunk() {
+    public UidChunk() {
         this(new BitSet(), new BitSet(), new BitSet());
     }
 
-    static long getIndex(long uid) {
+    public static long getIndex(long uid) {
         return uid / UID_COUNT;
     }
 
-    static int getBit(long uid) {
+    public static int getBit(long uid) {
         return (int) (uid % UID_COUNT);
     }
 
@@ -30,13 +30,13 @@ record UidChunk(BitSet present, BitSet unseen, BitSet deleted) {
         };
     }
 
-    void set(long uid, FlagSet flags) {
+    public void set(long uid, FlagSet flags) {
         present.set(getBit(uid));
         unseen.set(getBit(uid), !Flags.hasAny(flags, Flags.SEEN));
         deleted.set(getBit(uid), Flags.hasAny(flags, Flags.DELETED));
     }
 
-    void clear(long uid) {
+    public void clear(long uid) {
         present.clear(getBit(uid));
         unseen.clear(getBit(uid));
         deleted.clear(getBit(uid));

@@ -10,10 +10,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.kv.Cursor;
-import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.StorageEngine;
 
 class ReplyTableTest {
     private static final long CLIENT_ID = -7;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
-import org.mailrewind.admin.AdminToken;
 
 /** Finds the token that an {@code Authorization} header holds (RFC 6750 2.1). */
 public final class Authenticator {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.mailrewind.admin.AdminToken;
 import org.mailrewind.model.MemoryBudget;
 
 /**

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
-import org.mailrewind.admin.AdminToken;
 import org.mailrewind.model.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.admin.AdminToken;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.Listener;
 import org.mailrewind.security.ListenerOptions;

@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.admin.AdminToken;
 import org.mailrewind.model.MemoryBudget;
 
 class RouterTest {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.admin.Durations;
+import org.mailrewind.admin.http.Durations;
 import org.mailrewind.bench.BenchCommand;
 import org.mailrewind.bench.DemoCommand;
 import org.mailrewind.cli.api.ApiException;

@@ -2,7 +2,7 @@ package org.mailrewind.server.config;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.mailrewind.admin.AdminToken;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The {@code admin} section. */

@@ -18,7 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.admin.Durations;
+import org.mailrewind.admin.http.Durations;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.security.IpNetwork;
 import org.yaml.snakeyaml.Yaml;

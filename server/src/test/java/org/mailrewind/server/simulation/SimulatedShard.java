@@ -26,14 +26,14 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.UndoService;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
@@ -41,7 +41,7 @@ import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /** The real shard state machine, store and undo engine. A crash loses everything that is not in the store. */
 final class SimulatedShard implements AutoCloseable {

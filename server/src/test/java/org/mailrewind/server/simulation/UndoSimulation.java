@@ -47,7 +47,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /**
  * One incident: a filter misfiles mail, and an operator undoes it while deliveries continue. The seed decides the

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.kv.Database;
-import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
 
 /**
  * Runs the undo protocol under a seeded scheduler. {@code -Dsimulation.seed=N} sets the first seed, and {@code

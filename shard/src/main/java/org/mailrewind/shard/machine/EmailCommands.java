@@ -28,6 +28,7 @@ import org.mailrewind.model.proto.RepeatHeader;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.FolderTest;
@@ -35,13 +36,13 @@ import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
-import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.body.PackedBody;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {

@@ -18,9 +18,9 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.MailboxWriter;
-import org.mailrewind.store.PackedBody;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.UploadTable;
+import org.mailrewind.store.body.PackedBody;
 
 /** An email that is not stored yet: inline bytes, or an upload. */
 public final class IncomingEmail {

@@ -6,7 +6,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.proto.PackedRows;
-import org.mailrewind.store.PackedBody;
+import org.mailrewind.store.body.PackedBody;
 
 /** Replaces the mail in a command by a {@link PackedBody}, and reads that back when the command applies. */
 public final class PackedBodies {

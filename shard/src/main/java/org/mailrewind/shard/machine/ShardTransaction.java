@@ -12,10 +12,10 @@ import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.MailboxWriter;
-import org.mailrewind.store.PackedBody;
-import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.cutover.PartApplier;
 
 /** What an undo command can do to the shard. It is valid only while that command applies. */
 public final class ShardTransaction {

@@ -31,7 +31,7 @@ import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.RepeatHeaders;

@@ -37,7 +37,7 @@ public final class ShardUndo {
     private final FollowerWorker followerWorker;
     private final UndoLeader leader;
 
-    ShardUndo(ShardContext shard, UndoResources resources, SpamScanner scanner) {
+    public ShardUndo(ShardContext shard, UndoResources resources, SpamScanner scanner) {
         this.shard = shard;
         this.resources = resources;
         leader = new UndoLeader(shard, resources, scanner);

@@ -30,9 +30,9 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.cutover.PartApplier;
 import org.mailrewind.store.kv.Family;
 
 /** A cutover ends after a bounded number of bounded parts, whatever its size and whatever the user does meanwhile. */

@@ -22,12 +22,12 @@ import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
-import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.cutover.PartApplier;
 import org.mailrewind.store.kv.Family;
 
 /** Compares the rows that a cutover's parts ship, under random writes and faults, with those of the plain apply function. */

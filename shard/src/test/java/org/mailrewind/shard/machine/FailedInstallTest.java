@@ -7,11 +7,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
-import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.StorageEngine;
-import org.mailrewind.store.kv.WriteBuffer;
 
 class FailedInstallTest {
     @Test

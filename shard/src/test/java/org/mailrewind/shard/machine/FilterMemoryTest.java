@@ -19,6 +19,7 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.shard.CappedHeap;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveScript;
 

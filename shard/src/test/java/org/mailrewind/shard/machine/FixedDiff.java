@@ -10,11 +10,11 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.store.CutoverSource;
-import org.mailrewind.store.EncodedPart;
-import org.mailrewind.store.PartApplier;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.CutoverSource;
+import org.mailrewind.store.cutover.EncodedPart;
+import org.mailrewind.store.cutover.PartApplier;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /** A diff for a mailbox whose changed messages no live write touches. */
 record FixedDiff(MailboxDiff layoutDiff, NavigableMap<Long, ChangeRecord> changes) implements CutoverSource {

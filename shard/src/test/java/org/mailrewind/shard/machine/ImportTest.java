@@ -17,10 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.StorageEngine;
-import org.mailrewind.store.kv.WriteBuffer;
 
 /** What mailbox creation and imports write at each feature level. */
 class ImportTest {

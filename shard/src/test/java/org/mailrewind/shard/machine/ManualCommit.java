@@ -8,9 +8,9 @@ import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.worker.CutoverBuilder;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
-import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.PartApplier;
 
 /** Plays the leader of a commit for the test mailbox, one part at a time. The undo rewinds the whole history. */
 final class ManualCommit {

@@ -28,9 +28,9 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.shard.query.PurgeQuery;
-import org.mailrewind.store.EncodedPart;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.EncodedPart;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /** Operators' commands that are repeated or delayed, and the age by which a purge selects messages. */
 class OperationTest extends ShardFixture {

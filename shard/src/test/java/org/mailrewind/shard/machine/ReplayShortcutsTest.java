@@ -26,6 +26,7 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -34,10 +35,10 @@ import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.WriteBuffer;
 
 /** Compares replays from segments and with detectors with the plain replay that a verification runs. */
 class ReplayShortcutsTest extends ShardFixture {

@@ -34,10 +34,10 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.PartBuilder;
 import org.mailrewind.store.kv.Family;
 
 class RetentionTest extends ShardFixture {

@@ -25,7 +25,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /** Opens a checkpoint that each released storage format wrote. Never regenerate an existing one. */
 class StorageFormatTest {

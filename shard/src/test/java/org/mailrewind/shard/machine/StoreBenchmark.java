@@ -38,7 +38,7 @@ import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.query.MailboxQueries;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 import org.mailrewind.store.kv.Family;
 
 /** Measures one replica's state machine, without Raft or sockets. docs/design/storage.md gives the command and the figures. */

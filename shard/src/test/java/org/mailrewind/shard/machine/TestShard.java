@@ -36,11 +36,11 @@ import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.Snapshot;
+import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.kv.Cursor;
-import org.mailrewind.store.kv.Database;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.Snapshot;
-import org.mailrewind.store.kv.StorageEngine;
 
 /** A state machine on a real database, with one mailbox, a manual clock, and no Raft, threads or filter. */
 final class TestShard implements AutoCloseable {

@@ -28,8 +28,9 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.shard.CappedHeap;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Runs {@link #main} in a process whose heap is smaller than what each case would need without a budget. */

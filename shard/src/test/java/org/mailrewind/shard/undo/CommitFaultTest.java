@@ -24,8 +24,9 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** The commit of a replayed undo that moves enough messages for a cutover of several parts. */

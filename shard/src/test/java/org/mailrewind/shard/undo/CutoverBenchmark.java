@@ -24,10 +24,11 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /**
  * Measures the CPU time of an undo's commit on one replica whose rows are in table files, without Raft or sockets.

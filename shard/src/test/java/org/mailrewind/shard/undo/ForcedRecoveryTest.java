@@ -23,8 +23,8 @@ import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.store.ShardView;
 
 class ForcedRecoveryTest extends UndoFixture {

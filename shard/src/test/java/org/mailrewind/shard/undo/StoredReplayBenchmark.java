@@ -19,8 +19,8 @@ import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.kv.Database;
-import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.segment.ReplaySegments;
 
 /**

@@ -21,11 +21,11 @@ public enum Family {
         this.rocksName = rocksName;
     }
 
-    boolean hasLargeValues() {
+    public boolean hasLargeValues() {
         return this == BODIES || this == ATTACHMENTS;
     }
 
-    String getRocksName() {
+    public String getRocksName() {
         return rocksName;
     }
 }

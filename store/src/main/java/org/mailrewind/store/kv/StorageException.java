@@ -41,7 +41,7 @@ public final class StorageException extends RuntimeException {
         this.kind = kind;
     }
 
-    static StorageException of(RocksDBException cause) {
+    public static StorageException of(RocksDBException cause) {
         Status status = cause.getStatus();
         String message = String.valueOf(cause.getMessage());
         boolean corrupt = (status != null && status.getCode() == Status.Code.Corruption)
@@ -49,13 +49,13 @@ public final class StorageException extends RuntimeException {
         return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "RocksDB: " + cause.getMessage(), cause);
     }
 
-    static StorageException of(Path file, IOException cause) {
+    public static StorageException of(Path file, IOException cause) {
         String message = String.valueOf(cause.getMessage());
         boolean corrupt = DAMAGE_MESSAGES.stream().anyMatch(message::contains);
         return new StorageException(corrupt ? Kind.CORRUPT : Kind.IO, "cannot access " + file + ": " + message, cause);
     }
 
-    static StorageException ofDamagedValue(Path file, ValuePointer pointer) {
+    public static StorageException ofDamagedValue(Path file, ValuePointer pointer) {
         StorageException exception = new StorageException(
                 Kind.CORRUPT, "the value at offset " + pointer.offset() + " of " + file + " fails its checksum", null);
         exception.damagedValue = pointer;

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * size, and an attachment row that short starts with Zstandard's magic number.
  */
 public record ValuePointer(long segmentNumber, int offset, int sizeBytes, int checksum) {
-    static final int ENCODED_BYTES = 1 + Long.BYTES + 3 * Integer.BYTES;
+    public static final int ENCODED_BYTES = 1 + Long.BYTES + 3 * Integer.BYTES;
 
     /** Returns null if {@code row} is absent or holds its value itself. */
-    static @Nullable ValuePointer decode(Family family, byte @Nullable [] row) {
+    public static @Nullable ValuePointer decode(Family family, byte @Nullable [] row) {
         if (!family.hasLargeValues() || row == null || row.length != ENCODED_BYTES || row[0] != 0) {
             return null;
         }
@@ -22,7 +22,7 @@ public record ValuePointer(long segmentNumber, int offset, int sizeBytes, int ch
         return new ValuePointer(fields.getLong(), fields.getInt(), fields.getInt(), fields.getInt());
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         return ByteBuffer.allocate(ENCODED_BYTES)
                 .position(1)
                 .putLong(segmentNumber)
@@ -32,11 +32,11 @@ public record ValuePointer(long segmentNumber, int offset, int sizeBytes, int ch
                 .array();
     }
 
-    boolean matchesValue(byte[] value) {
+    public boolean matchesValue(byte[] value) {
         return value.length == sizeBytes && computeChecksum(value, 0, value.length) == checksum;
     }
 
-    static int computeChecksum(byte[] bytes, int start, int length) {
+    public static int computeChecksum(byte[] bytes, int start, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, start, length);
         return (int) checksum.getValue();

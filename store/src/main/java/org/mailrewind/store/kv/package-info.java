@@ -1,2 +1,2 @@
-/** Ordered rows in RocksDB: snapshots, atomic write batches and checkpoints. It knows nothing about mail. */
+/** The interfaces and encodings of rows, independent of where they are stored. */
 package org.mailrewind.store.kv;

@@ -13,11 +13,11 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.Violation;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.cluster.Node;
 import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Outcome;
-import org.mailrewind.faulttests.workload.Frontend;
 import org.mailrewind.faulttests.workload.SmtpClient;
 import org.mailrewind.faulttests.workload.TestEmail;
 

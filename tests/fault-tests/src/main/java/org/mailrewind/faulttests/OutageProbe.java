@@ -14,10 +14,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Outcome;
-import org.mailrewind.faulttests.workload.Frontend;
 import org.mailrewind.faulttests.workload.SmtpClient;
 import org.mailrewind.faulttests.workload.TestEmail;
 

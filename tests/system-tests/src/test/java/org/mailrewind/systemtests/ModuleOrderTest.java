@@ -42,6 +42,11 @@ class ModuleOrderTest {
     }
 
     @Test
+    void packagesHaveNoCycles() {
+        slices().matching("org.mailrewind.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
     void theTableListsEveryProductModule() {
         assertThat(CLASSES.getPackage("org.mailrewind").getSubpackages())
                 .extracting(JavaPackage::getRelativeName)
@@ -101,7 +106,17 @@ class ModuleOrderTest {
     private static void allowShardDependencies(String source, String... targets) {
         String root = "org.mailrewind.shard";
         Stream<String> forbidden = Stream.of(
-                        "machine", "undo", "undo.pacing", "undo.state", "undo.worker", "undo.leader", "undo.rescan")
+                        "replica",
+                        "request",
+                        "maintenance",
+                        "recovery",
+                        "machine",
+                        "undo",
+                        "undo.pacing",
+                        "undo.state",
+                        "undo.worker",
+                        "undo.leader",
+                        "undo.rescan")
                 .filter(layer -> !layer.equals(source) && !List.of(targets).contains(layer))
                 .map(layer -> root + "." + layer);
         noClasses()

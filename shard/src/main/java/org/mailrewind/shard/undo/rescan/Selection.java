@@ -22,7 +22,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.RecordOutline;
-import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;

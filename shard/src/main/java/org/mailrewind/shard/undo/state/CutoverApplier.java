@@ -17,10 +17,10 @@ import org.mailrewind.shard.proto.CutoverParts;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.store.PartApplier;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.PartApplier;
 
 /** Creates and applies the commands that carry parts of cutovers. Applying is deterministic; every replica does it. */
 public final class CutoverApplier {

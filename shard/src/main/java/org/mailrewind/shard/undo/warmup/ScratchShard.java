@@ -16,17 +16,17 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.Database;
 
 /** A shard without a log or clients. Its commands and its undo engine's tasks run on the calling thread. */
 final class ScratchShard implements ShardContext, AutoCloseable {

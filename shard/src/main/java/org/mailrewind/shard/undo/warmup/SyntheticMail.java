@@ -24,7 +24,7 @@ import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;

@@ -11,8 +11,8 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
-import org.mailrewind.store.kv.Database;
-import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -6,9 +6,9 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.MailboxCutover;
-import org.mailrewind.store.EncodedPart;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.EncodedPart;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /**
  * Builds the parts of one mailbox's cutover from its replay. Log each part, and build the next from a later view, until

@@ -8,10 +8,10 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.store.CutoverSource;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.cutover.CutoverSource;
 import org.mailrewind.store.notice.EmailDescriptions;
 
 /** Gives the store the diff of a replayer that has caught up with {@code mailbox}. */

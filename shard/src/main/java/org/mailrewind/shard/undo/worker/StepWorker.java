@@ -24,9 +24,9 @@ import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.PartBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

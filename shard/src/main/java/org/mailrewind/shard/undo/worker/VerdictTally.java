@@ -7,7 +7,7 @@ import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.shard.machine.FilterEvaluator;
+import org.mailrewind.shard.filter.FilterEvaluator;
 
 /** Counts one mailbox's deliveries by old and new verdict. A mailbox has few pairs, so a list is the smallest form. */
 final class VerdictTally {

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.mailrewind.store.kv.StorageEngine;
+import org.mailrewind.store.database.StorageEngine;
 
 class UndoWarmUpTest {
     @Test

@@ -28,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
-import org.mailrewind.faulttests.workload.Frontend;
-import org.mailrewind.faulttests.workload.Workload;
 
 /** The operator's side of a cluster: the admin API where timing matters, and otherwise the command line. */
 public final class AdminClient {
+    public static final String INITIAL_PASSWORD = "fault-test-password";
+
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(6);
     private static final Duration METRICS_TIMEOUT = Duration.ofMillis(500);
@@ -142,7 +142,7 @@ public final class AdminClient {
 
     /** Creates mailboxes that all have the workload's password. */
     public void createMailboxes(List<String> addresses) {
-        String password = hashPassword(Workload.PASSWORD);
+        String password = hashPassword(INITIAL_PASSWORD);
         List<Map<String, String>> mailboxes = addresses.stream()
                 .map(address -> Map.of("address", address, "password", password))
                 .toList();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Listing;

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;

@@ -19,6 +19,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.BodyFetches;
 import org.mailrewind.faulttests.history.FolderList;
@@ -66,7 +68,7 @@ final class ImapClient implements Closeable {
     private long lastReplyNanos;
 
     ImapClient(Frontend frontend, String address, @Nullable String sourceHost) throws IOException {
-        this(frontend, address, Workload.PASSWORD, sourceHost);
+        this(frontend, address, AdminClient.INITIAL_PASSWORD, sourceHost);
     }
 
     ImapClient(Frontend frontend, String address, String password, @Nullable String sourceHost) throws IOException {

@@ -11,6 +11,7 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.FolderList;
@@ -29,7 +30,7 @@ final class SettingsClient {
     private final AdminClient admin;
     private final Random random;
     private final List<String> subscriptionNames = new ArrayList<>(List.of("subscription0"));
-    private String password = Workload.PASSWORD;
+    private String password = AdminClient.INITIAL_PASSWORD;
     private String previousPassword = "never-valid";
     private int passwordCounter;
     private int deliveryCounter;
@@ -57,8 +58,8 @@ final class SettingsClient {
 
     /** Sets the password that the final read uses. */
     void restorePassword() {
-        if (!password.equals(Workload.PASSWORD)) {
-            changePassword(Workload.PASSWORD);
+        if (!password.equals(AdminClient.INITIAL_PASSWORD)) {
+            changePassword(AdminClient.INITIAL_PASSWORD);
         }
     }
 

@@ -25,6 +25,7 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailHistory;
 import org.mailrewind.faulttests.history.EmailKind;
@@ -38,7 +39,6 @@ import org.mailrewind.faulttests.history.Write;
  * sixth of the active mailboxes' mail, so that its cutovers are large and contended.
  */
 public final class Workload implements AutoCloseable {
-    public static final String PASSWORD = "fault-test-password";
 
     private static final int MAX_DELIVERIES_IN_FLIGHT = 256;
     private static final int MAX_CONCURRENT_MAILBOX_COUNT = 48;

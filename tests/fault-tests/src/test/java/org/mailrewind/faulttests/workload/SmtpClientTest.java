@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.faulttests.check.Checker;
 import org.mailrewind.faulttests.check.Promise;
+import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;

@@ -1,0 +1,2 @@
+/** Runs Sieve filters for deliveries and for replay. */
+package org.mailrewind.shard.filter;

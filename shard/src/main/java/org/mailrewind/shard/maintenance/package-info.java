@@ -1,0 +1,2 @@
+/** Background tasks: retention, erasure, scrubbing, compaction and replica comparison. */
+package org.mailrewind.shard.maintenance;

@@ -1,0 +1,134 @@
+package org.mailrewind.shard.recovery;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.mailrewind.client.proto.Gap;
+import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.shard.replica.ShardAccess;
+import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.database.Database;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps what a forced recovery drops from a node's replicas, until an operator deletes it. All methods block. */
+public record KeptData(Path shardsDirectory) {
+    private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
+
+    /**
+     * The history that replaces a replica's.
+     *
+     * @param isComplete whether it has every acknowledged entry of that replica
+     */
+    public record LeaderHistory(boolean isComplete, List<Gap> gaps) {
+        public static final LeaderHistory UNKNOWN = new LeaderHistory(false, List.of());
+    }
+
+    private Path getRoot() {
+        return shardsDirectory.resolve("kept");
+    }
+
+    public Optional<String> findWarning() {
+        String[] names = getRoot().toFile().list();
+        return names == null || names.length == 0
+                ? Optional.empty()
+                : Optional.of("it keeps data that a forced recovery has dropped in " + getRoot()
+                        + "; restore each Maildir there with `mailbox import`, then delete the directory");
+    }
+
+    /** Writes the mail of a replica that {@code leader} may lack. A repeat for the same state completes the same files. */
+    public void keepMail(int shard, ShardReader state, LeaderHistory leader, long minFreeBytes) throws IOException {
+        Path directory = getRoot().resolve(ShardAccess.getGroupId(shard) + "-mail-" + state.getTimeMs());
+        long position = findSharedPosition(state, leader);
+        long count = new MaildirDump(directory, minFreeBytes).writeEmailsAfter(state, position);
+        if (count > 0) {
+            LOG.warn("Shard {} keeps {} messages of its discarded history in {}", shard, count, directory);
+        }
+    }
+
+    public static List<Gap> listGaps(ShardReader state) {
+        return state.listGaps().stream().map(GapService::toProto).toList();
+    }
+
+    /** The histories part at the first gap that only one of them has. */
+    private static long findSharedPosition(ShardReader state, LeaderHistory leader) {
+        List<Gap> ownGaps = listGaps(state);
+        return leader.gaps().isEmpty()
+                ? 0
+                : Stream.concat(ownGaps.stream(), leader.gaps().stream())
+                        .filter(gap -> !ownGaps.contains(gap) || !leader.gaps().contains(gap))
+                        .mapToLong(Gap::getSharedPosition)
+                        .min()
+                        .orElse(0);
+    }
+
+    /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */
+    public Path keepDamagedFiles(int shard, Path source, long timeMs) throws IOException {
+        return linkFiles(shard, source, "-damaged-", timeMs).resolve("lost-emails.txt");
+    }
+
+    /** Links the files of a database that does not open. */
+    public void keepUnopenedFiles(int shard, Path source, long timeMs) throws IOException {
+        linkFiles(shard, source, "-unopened-", timeMs);
+    }
+
+    /** Returns the directory in which an earlier attempt has linked exactly the data files of {@code source}. */
+    private Optional<Path> findLinkedDirectory(Path source, String namePrefix) throws IOException {
+        Set<Object> fileKeys = readDataFileKeys(source);
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(getRoot(), namePrefix + "*")) {
+            for (Path directory : directories) {
+                if (Files.isDirectory(directory) && readDataFileKeys(directory).equals(fileKeys)) {
+                    return Optional.of(directory);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Set<Object> readDataFileKeys(Path directory) throws IOException {
+        Set<Object> fileKeys = new HashSet<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, Database::isDataFile)) {
+            for (Path file : files) {
+                try {
+                    fileKeys.add(Objects.requireNonNullElse(
+                            Files.readAttributes(file, BasicFileAttributes.class)
+                                    .fileKey(),
+                            file));
+                } catch (NoSuchFileException _) {
+                    // A compaction has replaced it.
+                }
+            }
+        }
+        return fileKeys;
+    }
+
+    private Path linkFiles(int shard, Path source, String nameInfix, long timeMs) throws IOException {
+        String namePrefix = ShardAccess.getGroupId(shard) + nameInfix;
+        DurableFiles.createDirectories(getRoot());
+        Path directory =
+                findLinkedDirectory(source, namePrefix).orElse(getRoot().resolve(namePrefix + timeMs));
+        DurableFiles.createDirectories(directory);
+        try (Stream<Path> files = Files.list(source)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                try {
+                    Files.createLink(directory.resolve(file.getFileName()), file);
+                } catch (NoSuchFileException | FileAlreadyExistsException _) {
+                    // A compaction has replaced it, or an earlier attempt has linked it.
+                }
+            }
+        }
+        DurableFiles.sync(directory);
+        LOG.warn("Shard {} keeps its damaged files in {}", shard, directory);
+        return directory;
+    }
+}

@@ -1,0 +1,90 @@
+package org.mailrewind.shard.replica;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+import org.mailrewind.store.database.StorageEngine;
+
+/** The memory, threads and meters that the replicas of a node share. */
+public final class NodeResources implements AutoCloseable {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 8192;
+    private static final int MAX_QUEUED_SCAN_COUNT = 1024;
+
+    public final ShardOptions options;
+    public final RpcClient rpcClient;
+    public final StorageEngine engine;
+    /** When the shards that this node leads have used up their rate for erasing from segment files. */
+    public final AtomicLong nextErasureNanos = new AtomicLong(System.nanoTime());
+
+    /** Serves reads and runs the filter. */
+    public final WorkerPool requestPool;
+    /** Runs body tests on uploaded emails, each of which can take seconds. */
+    public final WorkerPool largeEmailPool;
+
+    /** Serves operators' scans and maintenance, which must not delay clients. */
+    public final WorkerPool scanPool;
+
+    public final ExecutorService digestThread =
+            Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("shard-digest-"));
+
+    public final ExecutorService checkpointPool = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("shard-checkpoint-", 1).daemon().factory());
+    /** What remains of the heap that emails and commands may use before they have applied. */
+    public final AtomicLong availableWriteBytes;
+
+    public final ClockQuorum clockQuorum;
+    public final MeterRegistry registry;
+    public final Counter appliedVerbs;
+    public final Counter corruptions;
+    public final VerdictMetrics verdicts;
+    public final ReplicaAlerts alerts;
+
+    public NodeResources(ShardOptions options, RpcServer rpcServer, RpcClient rpcClient, MeterRegistry registry) {
+        this.rpcClient = rpcClient;
+        clockQuorum = new ClockQuorum(rpcServer, rpcClient, options.clock());
+        this.options = options;
+        this.registry = registry;
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        engine = new StorageEngine(options.memoryBytes(), Math.clamp(coreCount / 2, 2, 8));
+        requestPool = new WorkerPool("shard-request", Math.clamp(coreCount, 4, 32), MAX_QUEUED_REQUEST_COUNT);
+        largeEmailPool =
+                new WorkerPool("shard-large-email", Math.clamp(coreCount / 2, 2, 16), MAX_QUEUED_REQUEST_COUNT);
+        scanPool = new WorkerPool("shard-scan", Math.clamp(coreCount / 2, 2, 8), MAX_QUEUED_SCAN_COUNT);
+        long writeBudgetBytes = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+        availableWriteBytes = new AtomicLong(writeBudgetBytes);
+        appliedVerbs = Counter.builder("mailrewind.shard.verbs")
+                .description("Verbs applied while leading")
+                .register(registry);
+        verdicts = new VerdictMetrics(registry);
+        alerts = new ReplicaAlerts(registry);
+        corruptions = Counter.builder("mailrewind.shard.corruptions")
+                .description("Reads that found corrupt data")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.memory", engine, StorageEngine::getMemoryUsageBytes)
+                .description("Native memory of the block cache and the write buffers")
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.pending", availableWriteBytes, available -> writeBudgetBytes - available.get())
+                .description("Writes that have been accepted and not yet applied")
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("mailrewind.shard.queued.requests", requestPool, WorkerPool::getTaskCount)
+                .register(registry);
+    }
+
+    @Override
+    public void close() {
+        requestPool.close();
+        largeEmailPool.close();
+        scanPool.close();
+        digestThread.close();
+        checkpointPool.close();
+        engine.close();
+    }
+}

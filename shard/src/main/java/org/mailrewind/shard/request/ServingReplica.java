@@ -1,0 +1,14 @@
+package org.mailrewind.shard.request;
+
+import org.mailrewind.shard.filter.ActiveFilter;
+import org.mailrewind.shard.recovery.GapService;
+import org.mailrewind.shard.replica.ShardAccess;
+
+/** A replica with the services that requests use. */
+public interface ServingReplica extends ShardAccess {
+    ActiveFilter getActiveFilter();
+
+    Watches getWatches();
+
+    GapService getGapService();
+}

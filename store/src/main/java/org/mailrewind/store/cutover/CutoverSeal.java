@@ -1,0 +1,155 @@
+package org.mailrewind.store.cutover;
+
+import static org.mailrewind.store.kv.Family.STATE;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.VerbApplier;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.store.ChangeListener;
+import org.mailrewind.store.Folder;
+import org.mailrewind.store.FolderChange;
+import org.mailrewind.store.FollowUpTable;
+import org.mailrewind.store.HistoryTable;
+import org.mailrewind.store.Keys;
+import org.mailrewind.store.MailboxHead;
+import org.mailrewind.store.MessageTable;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/** The end of a cutover's last part: the few rows that hold the Cutover's position, which only the apply thread knows. */
+final class CutoverSeal {
+    static final FlagSet NOTICE_FLAGS = VerbApplier.createNotice(1).flags();
+
+    /** A folder as the cutover leaves it, except that its {@code lastChangePosition} is still the previous one. */
+    static final class LinkedFolder {
+        final Folder folder;
+        final LongArrayList changedUids;
+        boolean isRemoved;
+
+        LinkedFolder(Folder folder, LongArrayList changedUids) {
+            this.folder = folder;
+            this.changedUids = changedUids;
+        }
+    }
+
+    final MailboxHead head;
+    boolean changesDeletion;
+    long addedRetainedBytes;
+    List<LinkedFolder> linkedFolders = new ArrayList<>(0);
+
+    @Nullable
+    StoredEmail notice;
+
+    long noticeUid;
+    long noticeModseq;
+
+    private byte[] record = Keys.EMPTY_VALUE;
+    private byte[] layoutEntry = Keys.EMPTY_VALUE;
+
+    CutoverSeal(MailboxHead head) {
+        this.head = head;
+    }
+
+    /** @param cutover has no position and no time */
+    void setRecord(HistoryRecord cutover) {
+        record = cutover.toByteArray();
+        layoutEntry = Objects.requireNonNull(HistoryRecorder.toLayoutIndexEntry(cutover))
+                .toByteArray();
+    }
+
+    /** Logs the Cutover at the shard's next position. */
+    void writeRows(ShardWriter shard, MailboxId id, long stageId) {
+        long position = shard.allocatePosition(id, head.version);
+        List<FolderChange> changes = new ArrayList<>(linkedFolders.size());
+        for (LinkedFolder linked : linkedFolders) {
+            Folder folder = linked.folder;
+            changes.add(new FolderChange(folder.id, folder.lastChangePosition, linked.changedUids));
+            folder.lastChangePosition = position;
+            if (!linked.isRemoved) {
+                shard.rows.put(STATE, Keys.of(id, Keys.FOLDER, folder.id), folder.encode());
+            }
+        }
+        if (notice != null) {
+            writeNotice(shard, id, notice, VerbApplier.createNotice(position));
+            // A cutover without a notice changes nothing that a client can observe.
+            shard.listener.onFolderChanged(id, ChangeListener.ALL_FOLDERS);
+        }
+        shard.counters.retainedBytes += addedRetainedBytes
+                + new HistoryTable(shard.rows, id, head)
+                        .appendCutover(position, shard.getTimeMs(), record, layoutEntry, changes, stageId);
+        head.version = position;
+        head.verbCount++;
+        if (changesDeletion) {
+            head.deletionPosition = position;
+            if (!head.deleted && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                FollowUpTable.restoreTasks(shard.rows, id);
+                // A session that was silent since the deletion must not work again.
+                head.revokeLogins(shard.getFeatureLevel());
+            }
+        }
+        shard.putHead(id, head);
+    }
+
+    private void writeNotice(ShardWriter shard, MailboxId id, StoredEmail email, Message message) {
+        long position = message.emailId().value();
+        StoredEmail.Usage usage = new StoredEmail.Usage(1, message.id().value(), position, false);
+        shard.rows.put(
+                STATE, Keys.of(id, Keys.EMAIL, position), email.withUsage(usage).encode());
+        shard.rows.put(STATE, Keys.of(id, Keys.MESSAGE_ID_HEADER, email.messageIdHash(), position), Keys.EMPTY_VALUE);
+        long inboxId = head.firstFolderId;
+        new MessageTable(shard.rows, id)
+                .replace(
+                        null,
+                        StoredMessage.create(message, email)
+                                .withLocation(inboxId, noticeUid, noticeModseq, 0, shard.getArrival()));
+    }
+
+    void encode(Encoder out) {
+        out.putBytes(head.encode()).putBoolean(changesDeletion).putSigned(addedRetainedBytes);
+        out.putBytes(record).putBytes(layoutEntry).putVarint(linkedFolders.size());
+        for (LinkedFolder linked : linkedFolders) {
+            out.putVarint(linked.folder.id).putBytes(linked.folder.encode());
+            out.putBoolean(linked.isRemoved).putVarint(linked.changedUids.size());
+            for (int index = 0; index < linked.changedUids.size(); index++) {
+                out.putVarint(linked.changedUids.getLong(index));
+            }
+        }
+        if (notice != null) {
+            out.putBytes(notice.encode()).putVarint(noticeUid).putVarint(noticeModseq);
+        }
+    }
+
+    static CutoverSeal decode(Decoder in) {
+        CutoverSeal seal = new CutoverSeal(MailboxHead.decode(in.readBytes()));
+        seal.changesDeletion = in.readBoolean();
+        seal.addedRetainedBytes = in.readSigned();
+        seal.record = in.readBytes();
+        seal.layoutEntry = in.readBytes();
+        for (int folderCount = in.readInt(); folderCount > 0; folderCount--) {
+            LinkedFolder linked = new LinkedFolder(Folder.decode(in.readVarint(), in.readBytes()), new LongArrayList());
+            linked.isRemoved = in.readBoolean();
+            for (int uidCount = in.readInt(); uidCount > 0; uidCount--) {
+                linked.changedUids.add(in.readVarint());
+            }
+            seal.linkedFolders.add(linked);
+        }
+        if (in.hasRemaining()) {
+            seal.notice = StoredEmail.decode(in.readBytes());
+            seal.noticeUid = in.readVarint();
+            seal.noticeModseq = in.readVarint();
+        }
+        return seal;
+    }
+}

@@ -1,0 +1,2 @@
+/** Computes the rows of a mailbox's cutover, encodes them in parts, and applies those. */
+package org.mailrewind.store.cutover;

@@ -1,4 +1,0 @@
-package org.mailrewind.faulttests.workload;
-
-/** The mail ports of one front-end. */
-public record Frontend(String name, String host, int imapPort, int smtpPort, int lmtpPort) {}
