@@ -29,7 +29,7 @@ public final class MailboxHead {
     public long lastUidValidity;
     int folderCount;
     int subscriptionCount;
-    public long lastUndo;
+    public AppliedUndos undos = AppliedUndos.NONE;
     public int stageState;
     public boolean deleted;
     public long deletionPosition;
@@ -73,7 +73,7 @@ public final class MailboxHead {
         head.lastUidValidity = in.readVarint();
         head.folderCount = in.readInt();
         head.subscriptionCount = in.readInt();
-        head.lastUndo = in.readVarint();
+        head.undos = AppliedUndos.createOrdered(in.readVarint());
         head.stageState = in.readByte();
         head.deleted = in.readBoolean();
         head.deletionPosition = in.readVarint();
@@ -90,7 +90,10 @@ public final class MailboxHead {
             head.renewedUidValidity = in.readVarint();
         }
         head.idSalt = in.hasRemaining() ? in.readInt() : 0;
-        return head;
+        if (in.hasRemaining()) {
+head.undos = AppliedUndos.decode(head.undos.lastUndo(), in);
+}
+return head;
     }
 
     public byte[] encode() {
@@ -106,7 +109,7 @@ public final class MailboxHead {
                 .putVarint(lastUidValidity)
                 .putVarint(folderCount)
                 .putVarint(subscriptionCount)
-                .putVarint(lastUndo)
+                .putVarint(undos.lastUndo())
                 .putByte(stageState)
                 .putBoolean(deleted)
                 .putVarint(deletionPosition)
@@ -114,12 +117,16 @@ public final class MailboxHead {
         if (writeCount != 0) {
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
-        if (gapCount != 0 || idSalt != 0) {
+        boolean storesUndos = !undos.isOrdered();
+if (gapCount != 0 || idSalt != 0 || storesUndos) {
             out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
         }
-        if (idSalt != 0) {
-            out.putVarint(idSalt);
-        }
+        if (idSalt != 0 || storesUndos) {
+out.putVarint(idSalt);
+}
+if (storesUndos) {
+undos.encode(out);
+}
         return out.build();
     }
 

@@ -50,7 +50,7 @@ public final class MailboxWriter extends StoredMailbox {
     private @Nullable ReleasedStage releasedStage;
     private Set<MessageId> forwardedIds = Set.of();
     private long position;
-    /** The undo whose Cutover is being applied, or zero. */
+    /** The undo whose Cutover is being applied, or zero. Only release 0.1.0 logs one as a verb, so it is also its number. */
     private long cutoverUndo;
     /** The stage that this command publishes, or zero. */
     private long publishedStageId;
@@ -239,8 +239,8 @@ public final class MailboxWriter extends StoredMailbox {
 
     /** Records that {@code message} has gained \Deleted under its own UID, so that no retired UID expunges it. */
     public void recordLocalDeletion(StoredMessage message) {
-        if (message.forwardedSinceUndo() != 0) {
-            messages.putLocalDeletion(message.id(), shard.getTimeMs(), head.lastUndo);
+        if (message.forwardedSinceCutover() != 0) {
+            messages.putLocalDeletion(message.id(), shard.getTimeMs(), getLastCutover());
         }
     }
 
@@ -429,7 +429,7 @@ public final class MailboxWriter extends StoredMailbox {
         }
 
         @Override
-        protected long getCutoverUndo() {
+        protected long getCutoverNumber() {
             return cutoverUndo;
         }
 
@@ -447,8 +447,7 @@ public final class MailboxWriter extends StoredMailbox {
                     new UidRedirect(
                             message.uid(),
                             shard.getTimeMs(),
-                            message.id(),
-                            cutoverUndo,
+                            message.id(), cutoverUndo, cutoverUndo,
                             folder.name,
                             getVerbModseq(folder),
                             state));
@@ -547,12 +546,12 @@ public final class MailboxWriter extends StoredMailbox {
 
         @Override
         public long getLastUndo() {
-            return head.lastUndo;
+            return getLastCutover();
         }
 
         @Override
         public void setLastUndo(long undo) {
-            head.lastUndo = undo;
+            head.undos = AppliedUndos.createOrdered(undo);
         }
     }
 }

@@ -23,8 +23,8 @@ public abstract class MessagePlacer {
     /** Returns the arrival of a message that this change puts into a folder. */
     protected abstract Arrival getArrival();
 
-    /** Returns the undo whose cutover makes the change, or zero. */
-    protected abstract long getCutoverUndo();
+    /** Returns the number of the cutover that makes the change, or zero. */
+    protected abstract long getCutoverNumber();
 
     /** Returns whether the verb names the message through a retired UID. */
     protected abstract boolean isForwarded(StoredMessage message);
@@ -47,14 +47,14 @@ public abstract class MessagePlacer {
 
     /** Lets the shard refuse to copy or move a message that a cutover removes, if a client can know its UID. */
     public final void recordRemoval(StoredMessage message) {
-        if (getCutoverUndo() != 0 && storesRedirectState() && message.isKnownToClients()) {
+        if (getCutoverNumber() != 0 && storesRedirectState() && message.isKnownToClients()) {
             forwardUid(message, UidRedirect.State.REMOVED);
         }
     }
 
-    final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceUndo) {
+    final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceCutover) {
         long uid = checkUid(allocateUid(folderId));
-        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
+        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceCutover, getArrival());
     }
 
     public static long checkUid(long uid) {
@@ -73,15 +73,15 @@ public abstract class MessagePlacer {
         return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
-    /** Returns the moved message's {@code forwardedSinceUndo}. */
+    /** Returns the moved message's {@code forwardedSinceCutover}. */
     private long retireUid(StoredMessage message, Message moved) {
-        if (getCutoverUndo() == 0 || !needsRedirect(message)) {
-            return isForwarded(message) ? message.forwardedSinceUndo() : 0;
+        if (getCutoverNumber() == 0 || !needsRedirect(message)) {
+            return isForwarded(message) ? message.forwardedSinceCutover() : 0;
         }
         boolean keepsDeleted =
                 Flags.hasAny(message.flags(), Flags.DELETED) && Flags.hasAny(moved.flags(), Flags.DELETED);
         UidRedirect.State state = keepsDeleted ? UidRedirect.State.MARKED_DELETED : UidRedirect.State.MOVED;
         forwardUid(message, storesRedirectState() ? state : UidRedirect.State.UNKNOWN);
-        return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : getCutoverUndo();
+        return message.forwardedSinceCutover() != 0 ? message.forwardedSinceCutover() : getCutoverNumber();
     }
 }

@@ -107,15 +107,15 @@ public final class MessageTable {
         }
         Decoder in = new Decoder(value);
         in.readVarint();
-        return in.readVarint() < redirect.undo();
+        return in.readVarint() < redirect.cutover();
     }
 
-    /** Overrides the marks of the message's redirects up to {@code lastUndo}, which no index lists. */
-    void putLocalDeletion(MessageId id, long timeMs, long lastUndo) {
+    /** Overrides the marks of the message's redirects up to {@code lastCutover}, which no index lists. */
+    void putLocalDeletion(MessageId id, long timeMs, long lastCutover) {
         rows.put(
                 STATE,
                 getLocalDeletionKey(id),
-                new Encoder().putVarint(timeMs).putVarint(lastUndo).build());
+                new Encoder().putVarint(timeMs).putVarint(lastCutover).build());
     }
 
     void deleteLocalDeletion(MessageId id) {

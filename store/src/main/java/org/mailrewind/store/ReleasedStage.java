@@ -339,7 +339,7 @@ public final class ReleasedStage {
         }
 
         @Override
-        protected long getCutoverUndo() {
+        protected long getCutoverNumber() {
             return header.undo;
         }
 
@@ -357,8 +357,7 @@ public final class ReleasedStage {
                     new UidRedirect(
                             message.uid(),
                             shard.getTimeMs(),
-                            message.id(),
-                            header.undo,
+                            message.id(), header.undo, header.undo,
                             folder.name,
                             folder.modseq,
                             state));

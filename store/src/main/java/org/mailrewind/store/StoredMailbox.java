@@ -63,12 +63,17 @@ public sealed class StoredMailbox permits MailboxWriter {
         return head.stageState == MailboxHead.STAGE_OPEN;
     }
 
-    /** Returns the number of the last undo that cut this mailbox over, or zero. */
-    public long getLastUndo() {
-        return head.lastUndo;
-    }
+    /** Returns the {@linkplain AppliedUndos number} of the mailbox's last cutover, or zero. */
+public long getLastCutover() {
+return head.undos.lastCutover();
+}
 
-    /** Returns whether a staged cutover has rows that are not yet folded or deleted. */
+/** See {@link AppliedUndos#contains}. */
+public boolean hasAppliedUndo(long undo) {
+return head.undos.contains(undo);
+}
+
+/** Returns whether a staged cutover has rows that are not yet folded or deleted. */
     public boolean hasOverlay() {
         return !ExpiryPolicy.isSettled(head);
     }

@@ -13,7 +13,7 @@ import org.mailrewind.store.kv.Encoder;
 /**
  * A live message. It repeats its email's sizes and date, so that a FETCH of metadata is one range scan.
  *
- * @param forwardedSinceUndo the earliest undo whose retired UIDs still lead to this message, or zero
+ * @param forwardedSinceCutover the number of the earliest cutover whose retired UIDs still lead to this message, or zero
  */
 public record StoredMessage(
         long folderId,
@@ -25,7 +25,7 @@ public record StoredMessage(
         ShownLevel shown,
         boolean seen,
         long handling,
-        long forwardedSinceUndo,
+        long forwardedSinceCutover,
         int sizeBytes,
         int headerSizeBytes,
         long internalDateMs,
@@ -74,7 +74,7 @@ public record StoredMessage(
                 shown,
                 message.isClientObserved(),
                 message.interactionFlags(),
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
@@ -83,7 +83,7 @@ public record StoredMessage(
     }
 
     public StoredMessage withLocation(
-            long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo, Arrival newArrival) {
+            long newFolderId, long newUid, long newModseq, long newForwardedSinceCutover, Arrival newArrival) {
         return new StoredMessage(
                 newFolderId,
                 newUid,
@@ -94,7 +94,7 @@ public record StoredMessage(
                 shown,
                 seen,
                 handling,
-                newForwardedSinceUndo,
+                newForwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
@@ -113,7 +113,7 @@ public record StoredMessage(
                 level,
                 seen,
                 handling,
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
@@ -139,7 +139,7 @@ public record StoredMessage(
         ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~HAS_ZONE));
         boolean seen = in.readBoolean();
         long handling = in.readVarint();
-        long forwardedSinceUndo = in.readVarint();
+        long forwardedSinceCutover = in.readVarint();
         int sizeBytes = in.readInt();
         int headerSizeBytes = in.readInt();
         long internalDateMs = in.readSigned();
@@ -157,7 +157,7 @@ public record StoredMessage(
                 shown,
                 seen,
                 handling,
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
@@ -177,7 +177,7 @@ public record StoredMessage(
                 .putByte(shown.getNumber() | (zoneMinutes != 0 ? HAS_ZONE : 0))
                 .putBoolean(seen)
                 .putVarint(handling)
-                .putVarint(forwardedSinceUndo)
+                .putVarint(forwardedSinceCutover)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)
                 .putSigned(internalDateMs);

@@ -27,13 +27,18 @@ public final class TrackedIdTable {
      * @param timeMs when the id was tracked, or zero if a correction says that it was not
      * @param expiryStartMs the time from which the row expires; a correction outlives the rows that it hides
      * @param undo the undo whose cutover wrote the row as a correction, or zero for a delivery's row
+     * @param cutover the {@linkplain AppliedUndos number} of that cutover, or zero
      * @param trackingPosition the position of the delivery that tracked the id at {@code timeMs}, or zero if none did
      */
     public record TrackedId(
-            long hash, long position, long timeMs, long expiryStartMs, long undo, long trackingPosition) {
+            long hash, long position, long timeMs, long expiryStartMs, long undo, long cutover, long trackingPosition) {
         public boolean isCorrection() {
             return undo != 0;
-        }
+}
+
+public TrackedId withCutover(long number) {
+return new TrackedId(hash, position, timeMs, expiryStartMs, undo, number, trackingPosition);
+}
     }
 
     private final Rows rows;
@@ -50,9 +55,9 @@ public final class TrackedIdTable {
         return latest == null ? 0 : latest.timeMs();
     }
 
-    /** Returns the row that counted live for the delivery at {@code position}, before which {@code lastUndo} had cut over. */
-    public @Nullable TrackedId findLive(long idHash, long position, long lastUndo) {
-        return findLatest(idHash, position, row -> row.undo() <= lastUndo);
+    /** Returns the row that counted live for the delivery at {@code position}, which followed the cutover {@code lastCutover}. */
+    public @Nullable TrackedId findLive(long idHash, long position, long lastCutover) {
+        return findLatest(idHash, position, row -> row.cutover() <= lastCutover);
     }
 
     /** Returns the row that counts for the delivery at {@code position} on the present timeline, after all cutovers. */
@@ -86,7 +91,7 @@ public final class TrackedIdTable {
     }
 
     public void putId(long idHash, long position, long timeMs) {
-        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, position));
+        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, 0, position));
     }
 
     public void putRow(TrackedId row) {
@@ -94,7 +99,10 @@ public final class TrackedIdTable {
         if (row.isCorrection()) {
             value.putVarint(row.timeMs()).putVarint(row.undo()).putVarint(row.trackingPosition());
         }
-        rows.put(STATE, getKey(row.hash(), row.position()), value.build());
+        if (row.cutover() != row.undo()) {
+value.putVarint(row.cutover());
+}
+rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
 
     private static TrackedId decodeRow(Cursor cursor) {
@@ -103,11 +111,14 @@ public final class TrackedIdTable {
         long position = Long.MAX_VALUE - key.readOrdered();
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
-        return value.hasRemaining()
-                ? new TrackedId(
-                        hash, position, value.readVarint(), expiryStartMs, value.readVarint(), value.readVarint())
-                : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, position);
-    }
+        if (!value.hasRemaining()) {
+return new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, 0, position);
+}
+long timeMs = value.readVarint();
+long undo = value.readVarint();
+long trackingPosition = value.readVarint();
+return new TrackedId(hash, position, timeMs, expiryStartMs, undo, value.hasRemaining() ? value.readVarint() : undo, trackingPosition);
+}
 
     /** Later positions come first. */
     private byte[] getKey(long idHash, long position) {

@@ -7,12 +7,13 @@ import org.mailrewind.store.kv.Encoder;
 /**
  * A UID that a cutover retired.
  *
+ * @param cutover the {@linkplain AppliedUndos number} of the cutover of {@code undo}
  * @param folder the folder's name at the cutover, which may have removed it
  * @param modseq the folder's MODSEQ after the cutover
  * @param state always {@code UNKNOWN} below the feature level {@code RELEASE_0_3}
  */
 public record UidRedirect(
-        long uid, long timeMs, MessageId messageId, long undo, String folder, long modseq, State state) {
+        long uid, long timeMs, MessageId messageId, long undo, long cutover, String folder, long modseq, State state) {
     /** Stored by ordinal, and {@code UNKNOWN} as an absent byte. */
     public enum State {
         /** Moved, with or without \Deleted. */
@@ -25,26 +26,25 @@ public record UidRedirect(
     }
 
     UidRedirect withState(State newState) {
-        return new UidRedirect(uid, timeMs, messageId, undo, folder, modseq, newState);
+        return new UidRedirect(uid, timeMs, messageId, undo, cutover, folder, modseq, newState);
     }
 
     /** Forwarding ends when a verb that was not forwarded moves the message. */
     public boolean leadsTo(StoredMessage message) {
-        return message.forwardedSinceUndo() != 0 && message.forwardedSinceUndo() <= undo;
+        return message.forwardedSinceCutover() != 0 && message.forwardedSinceCutover() <= cutover;
     }
 
     @SuppressWarnings("EnumOrdinal")
     static UidRedirect decode(long uid, byte[] value) {
         Decoder in = new Decoder(value);
-        return new UidRedirect(
-                uid,
-                in.readVarint(),
-                new MessageId(in.readVarint()),
-                in.readVarint(),
-                in.readString(),
-                in.readVarint(),
-                in.hasRemaining() ? State.values()[in.readByte()] : State.UNKNOWN);
-    }
+        long timeMs = in.readVarint();
+MessageId messageId = new MessageId(in.readVarint());
+long undo = in.readVarint();
+String folder = in.readString();
+long modseq = in.readVarint();
+State state = in.hasRemaining() ? State.values()[in.readByte()] : State.UNKNOWN;
+return new UidRedirect(uid, timeMs, messageId, undo, in.hasRemaining() ? in.readVarint() : undo, folder, modseq, state);
+}
 
     @SuppressWarnings("EnumOrdinal")
     byte[] encode() {
@@ -54,6 +54,9 @@ public record UidRedirect(
                 .putVarint(undo)
                 .putString(folder)
                 .putVarint(modseq);
-        return (state == State.UNKNOWN ? out : out.putByte(state.ordinal())).build();
+        if (state != State.UNKNOWN || cutover != undo) {
+out.putByte(state.ordinal());
+}
+return (cutover == undo ? out : out.putVarint(cutover)).build();
     }
 }

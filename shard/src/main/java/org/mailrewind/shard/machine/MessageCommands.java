@@ -157,7 +157,7 @@ final class MessageCommands {
             return true;
         }
         boolean isCopied = copiedUids.contains(redirect.uid())
-                || InteractionFlags.isCopied(mailbox.toMessage(message), mailbox.getLastUndo());
+                || InteractionFlags.isCopied(mailbox.toMessage(message), mailbox.getLastCutover());
         return isCopied && mailbox.getEmails().get(message.emailId()).usage().messageCount() > 1;
     }
 

@@ -140,7 +140,7 @@ final class ReturnFolders {
                 : log.findPendingReturn(selected.message().id());
         return row != null
                 && !row.getFolder().isEmpty()
-                && InteractionFlags.isCopied(mailbox.toMessage(selected.message()), mailbox.getLastUndo())
+                && InteractionFlags.isCopied(mailbox.toMessage(selected.message()), mailbox.getLastCutover())
                 && streamRemainingMessages(row, selectedIds).findAny().isEmpty();
     }
 

@@ -351,7 +351,7 @@ public final class Selector {
     /** Nothing records whether a later cutover or a verb removed a message that an earlier cutover had moved. */
     private boolean mayBeRemovedByCutover(UidRedirect redirect) {
         return redirect.state() == UidRedirect.State.REMOVED
-                || (redirect.undo() < mailbox.getLastUndo()
+                || (redirect.cutover() < mailbox.getLastCutover()
                         && mailbox.getMessages().find(redirect.messageId()) == null);
     }
 
@@ -379,7 +379,7 @@ public final class Selector {
         for (Selected selected : messages) {
             // A second retired UID in this folder takes two more cutovers: one into the folder and one out of it.
             if (selected.redirect() != null
-                    && selected.redirect().undo() + 2 <= mailbox.getLastUndo()
+                    && selected.redirect().cutover() + 2 <= mailbox.getLastCutover()
                     && !replacementIds.contains(selected.message().id())) {
                 unresolvedIds.add(selected.message().id());
             }

@@ -19,15 +19,15 @@ public final class TrackedIds {
     private final Long2LongMap timesMsByHash = new Long2LongOpenHashMap(0);
     private @Nullable DuplicateTests lastTests;
     private long firstPosition;
-    private long firstLastUndo;
+    private long initialCutover;
 
     /** Starts the run's next delivery. The ids before the run are those of the present timeline. */
     public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs) {
         return startDelivery(mailbox, position, timeMs, PRESENT_TIMELINE);
     }
 
-    /** Starts the run's next delivery, before which {@code lastUndo} had cut the mailbox over. */
-    public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs, long lastUndo) {
+    /** Starts the run's next delivery, which followed the cutover with the number {@code lastCutover}. */
+    public DuplicateTests startDelivery(StoredMailbox mailbox, long position, long timeMs, long lastCutover) {
         if (lastTests != null) {
             for (long hash : lastTests.getTrackedHashes()) {
                 timesMsByHash.put(hash, lastTests.getTimeMs());
@@ -35,7 +35,7 @@ public final class TrackedIds {
         }
         if (firstPosition == 0) {
             firstPosition = position;
-            firstLastUndo = lastUndo;
+            initialCutover = lastCutover;
         }
         lastTests = new DuplicateTests(hash -> findTimeMs(mailbox, hash), timeMs);
         return lastTests;
@@ -50,9 +50,9 @@ public final class TrackedIds {
             return timesMsByHash.get(hash);
         }
         TrackedIdTable table = new TrackedIdTable(mailbox);
-        TrackedId row = firstLastUndo == PRESENT_TIMELINE
+        TrackedId row = initialCutover == PRESENT_TIMELINE
                 ? table.findCorrected(hash, firstPosition)
-                : table.findLive(hash, firstPosition, firstLastUndo);
+                : table.findLive(hash, firstPosition, initialCutover);
         return row == null ? 0 : row.timeMs();
     }
 }

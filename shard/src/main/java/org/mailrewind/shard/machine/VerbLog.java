@@ -65,7 +65,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
             if (verb.getSetFlags().getBodyFetched() && isAtLevel3()) {
                 named = named.toBuilder()
                         .setUnderVersion3(true)
-                        .setHasRetiredUid(selected.message().forwardedSinceUndo() != 0)
+                        .setHasRetiredUid(selected.message().forwardedSinceCutover() != 0)
                         .build();
             }
             PendingReturn entry = findPendingReturn(selected.message().id());
@@ -102,7 +102,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
         if (hasPendingReturns) {
             PendingReturns pendingReturns = new PendingReturns();
             pendingReturns.applyVerb(
-                    mailbox.getNextEmailId().value(), verb.build(), mailbox::getMessage, mailbox.getLastUndo());
+                    mailbox.getNextEmailId().value(), verb.build(), mailbox::getMessage, mailbox.getLastCutover());
             new TreeMap<>(pendingReturns.getEntries()).forEach(new ReturnFolderTable(mailbox)::putRow);
         }
         HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
@@ -120,7 +120,7 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
 
     @Nullable
     PendingReturn findPendingReturn(MessageId id) {
-        return mailbox.getLastUndo() != 0 && isAtLevel3() ? new ReturnFolderTable(mailbox).findRow(id) : null;
+        return mailbox.getLastCutover() != 0 && isAtLevel3() ? new ReturnFolderTable(mailbox).findRow(id) : null;
     }
 
     private HistoryRecord.Builder startRecord(Verb.Builder verb) {

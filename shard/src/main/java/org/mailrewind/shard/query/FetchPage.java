@@ -96,7 +96,7 @@ public final class FetchPage {
                 .iterator();
         FieldSelector selector =
                 request.getHeaderFieldNamesCount() == 0 ? null : new FieldSelector(request.getHeaderFieldNamesList());
-        MessageList.Builder list = MessageList.newBuilder().setLastUndo(mailbox.getLastUndo());
+        MessageList.Builder list = MessageList.newBuilder().setLastUndo(mailbox.getLastCutover());
         for (StoredMessage message : messages) {
             MessageInfo.Builder info = Responses.toInfo(message)
                     .setEmailId(message.emailId().value())

@@ -33,7 +33,7 @@ final class FlagSearch {
 
     static void run(StoredMailbox mailbox, FindMessages request, MailboxResponse.Builder response) {
         FlagSearch search = new FlagSearch(mailbox, request);
-        response.setFoundMessages(search.findMatches().setLastUndo(mailbox.getLastUndo()))
+        response.setFoundMessages(search.findMatches().setLastUndo(mailbox.getLastCutover()))
                 .setResumeUid((int) search.resumeUid);
     }
 

@@ -56,7 +56,7 @@ public final class PurgeQuery {
                 return PageToken.MAILBOX_END;
             }
             Predicate<StoredMessage> isInBounds = bounds.createPredicate(mailbox, folder, scan);
-            Predicate<StoredMessage> isPurged = omitsReturning && mailbox.getLastUndo() != 0
+            Predicate<StoredMessage> isPurged = omitsReturning && mailbox.getLastCutover() != 0
                     ? excludeReturning(mailbox, folder, isInBounds, scan)
                     : isInBounds;
             List<Long> uids = new ArrayList<>();

@@ -161,7 +161,7 @@ class CutoverPropertyTest extends ShardFixture {
                 facts.add(List.of(
                         mailbox.toMessage(message),
                         message.shown(),
-                        message.forwardedSinceUndo(),
+                        message.forwardedSinceCutover(),
                         message.sizeBytes(),
                         message.headerSizeBytes(),
                         message.internalDateMs(),

@@ -25,8 +25,8 @@ record FixedDiff(MailboxDiff layoutDiff, NavigableMap<Long, ChangeRecord> change
 
     /** Applies parts until the test mailbox is cut over. A staged cutover is not folded. */
     void cutOver(TestShard shard, long undo, int maxDirectChangeCount) {
-        PartBuilder builder = new PartBuilder(maxDirectChangeCount);
-        while (shard.readMailbox(StoredMailbox::getLastUndo) < undo) {
+        PartBuilder builder = new PartBuilder(maxDirectChangeCount, undo);
+        while (!shard.readMailbox(mailbox -> mailbox.hasAppliedUndo(undo))) {
             applyNextPart(shard, undo, builder);
         }
     }

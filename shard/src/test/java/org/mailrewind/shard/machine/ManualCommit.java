@@ -38,7 +38,7 @@ final class ManualCommit {
     }
 
     boolean isCutOver() {
-        return shard.readMailbox(StoredMailbox::getLastUndo) == 1;
+        return shard.readMailbox(StoredMailbox::getLastCutover) == 1;
     }
 
     boolean isFinished() {

@@ -97,7 +97,7 @@ class OperationTest extends ShardFixture {
         MailboxDiff.Builder diff = MailboxDiff.newBuilder();
         shard.listMessages("Junk").forEach(message -> diff.addChanges(TestShard.describeMove(message, "INBOX")));
         FixedDiff source = new FixedDiff(diff.build());
-        EncodedPart part = source.buildNextPart(shard, 1, new PartBuilder(maxDirectChangeCount));
+        EncodedPart part = source.buildNextPart(shard, 1, new PartBuilder(maxDirectChangeCount, 1));
         PurgeRequest purge = startPurge("INBOX", Long.MAX_VALUE);
         shard.execute(transaction -> transaction.applyPart(MAILBOX, 1, part.data()));
 

@@ -246,7 +246,7 @@ class ReleasedStageTest extends ShardFixture {
                         mailbox.toMessage(message).toImage().toString(),
                         message.id(),
                         message.shown(),
-                        message.forwardedSinceUndo()));
+                        message.forwardedSinceCutover()));
             }
             for (Folder folder : mailbox.getFolders().listAll()) {
                 mailbox.getMessages()

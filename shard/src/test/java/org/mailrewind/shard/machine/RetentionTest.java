@@ -191,10 +191,10 @@ class RetentionTest extends ShardFixture {
         MailboxDiff.Builder changes = MailboxDiff.newBuilder();
         shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
         FixedDiff diff = new FixedDiff(changes.build());
-        PartBuilder builder = new PartBuilder(0);
+        PartBuilder builder = new PartBuilder(0, 1);
         diff.applyNextPart(shard, 1, builder);
         advanceHorizon(WINDOW_MS);
-        while (shard.readMailbox(mailbox -> mailbox.getLastUndo() == 0 || mailbox.hasOverlay())) {
+        while (shard.readMailbox(mailbox -> mailbox.getLastCutover() == 0 || mailbox.hasOverlay())) {
             diff.applyNextPart(shard, 1, builder);
         }
         long cutoverPosition = shard.readMailbox(StoredMailbox::getVersion);
@@ -215,7 +215,7 @@ class RetentionTest extends ShardFixture {
         shard.execute(transaction -> transaction.pinHistory(1, 0, Long.MAX_VALUE));
         MailboxDiff.Builder changes = MailboxDiff.newBuilder();
         shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
-        new FixedDiff(changes.build()).applyNextPart(shard, 1, new PartBuilder(2));
+        new FixedDiff(changes.build()).applyNextPart(shard, 1, new PartBuilder(2, 1));
         shard.write(Requests.addFlags(select(TRASH, UidSet.of(1)), "\\Deleted"));
         int noticeCount = shard.listMessages("INBOX").size();
 

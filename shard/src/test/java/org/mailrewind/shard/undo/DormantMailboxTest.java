@@ -97,7 +97,7 @@ class DormantMailboxTest {
         try (ShardView view = context.openView()) {
             return NAMES.stream()
                     .filter(name -> view.findMailbox(MailboxId.of(new Address(name + "@example.org")))
-                                    .getLastUndo()
+                                    .getLastCutover()
                             == undoNumber)
                     .toList();
         }

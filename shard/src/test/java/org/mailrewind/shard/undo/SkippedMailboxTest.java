@@ -40,7 +40,7 @@ class SkippedMailboxTest extends UndoFixture {
         UndoProgress progress = runStep(UndoStep.UNDO_STEP_COMMIT);
 
         assertThat(progress.getTotals().getChanges()).isZero();
-        assertThat(addresses).allMatch(address -> readMailbox(address, StoredMailbox::getLastUndo) == 0);
+        assertThat(addresses).allMatch(address -> readMailbox(address, StoredMailbox::getLastCutover) == 0);
     }
 
     @Test

@@ -159,8 +159,8 @@ final class ChangeWriter extends MessagePlacer {
     }
 
     @Override
-    protected long getCutoverUndo() {
-        return cutover.undo;
+    protected long getCutoverNumber() {
+        return cutover.getNumber();
     }
 
     @Override
@@ -175,6 +175,6 @@ final class ChangeWriter extends MessagePlacer {
         String name = draft.folders.get(message.folderId()).name;
         draft.messages.putRedirect(
                 message.folderId(),
-                new UidRedirect(message.uid(), cutover.timeMs, message.id(), cutover.undo, name, delta.modseq, state));
+                new UidRedirect(message.uid(), cutover.timeMs, message.id(), cutover.undo, cutover.getNumber(), name, delta.modseq, state));
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.store.cutover;
 
+import org.mailrewind.store.AppliedUndos;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +49,9 @@ final class CutoverDraft {
     final CutoverFolders folders;
     final CutoverEmails emails = new CutoverEmails();
 
-    private final CutoverNoticeRows notice;
+    private final AppliedUndos previousUndos;
+private final AppliedUndos undos;
+private final CutoverNoticeRows notice;
     private final long startPosition;
 
     /** The part of the diff that the Cutover's history row holds. */
@@ -57,7 +60,7 @@ final class CutoverDraft {
     private Map<ByteBuffer, Row> stagedLayoutRows = Map.of();
     private long version;
 
-    CutoverDraft(NoticeRoot noticeHeader, long stageId, StoredMailbox mailbox, ChangePages pages, PartQueue queue) {
+    CutoverDraft(NoticeRoot noticeHeader, long firstOpenUndo, long stageId, StoredMailbox mailbox, ChangePages pages, PartQueue queue) {
         this.stageId = stageId;
         this.pages = pages;
         this.queue = queue;
@@ -67,7 +70,18 @@ final class CutoverDraft {
         timeMs = noticeHeader.getTimeMs();
         folders = new CutoverFolders(stageId != 0, timeMs);
         notice = new CutoverNoticeRows(noticeHeader);
-    }
+previousUndos = mailbox.head.undos;
+undos = previousUndos.withCutover(undo, firstOpenUndo);
+}
+
+long getNumber() {
+return undos.lastCutover();
+}
+
+/** Returns whether another undo has cut {@code mailbox} over since this draft began. */
+boolean isSuperseded(StoredMailbox mailbox) {
+return !mailbox.head.undos.equals(previousUndos);
+}
 
     /**
      * Queues rows until they exceed a part or none remain. In the second case it returns the seal that completes the
@@ -98,7 +112,7 @@ final class CutoverDraft {
         if (queue.exceedsPart()) {
             return null;
         }
-        source.listTrackedIdCorrections().forEach(new TrackedIdTable(draft)::putRow);
+        source.listTrackedIdCorrections().forEach(row -> new TrackedIdTable(draft).putRow(row.withCutover(getNumber())));
         if (RulesVersion.fromStoredNumber(layoutDiff.getRulesVersion()).isAtLeast(RulesVersion.V3)) {
             new ReturnFolderTable(draft).applyCutover(undo, source.computePendingReturns());
         }
@@ -240,9 +254,9 @@ final class CutoverDraft {
         Cutover.Builder cutover =
                 Cutover.newBuilder().setUndo(undo).setDiff(inlineDiff).setHasNotice(noticeEmail != null);
         seal.setRecord(record.setVerb(Verb.newBuilder().setCutover(cutover))
-                .setLastUndo(draft.head.lastUndo)
+                .setLastUndo(previousUndos.lastCutover())
                 .build());
-        draft.head.lastUndo = undo;
+        draft.head.undos = undos;
         return seal;
     }
 

@@ -51,7 +51,7 @@ public final class PartApplier {
         // Replicas can differ in whether they need the read, but not in the result.
         if (shard.mayHaveWrittenSince(id, viewPosition)) {
             MailboxHead head = shard.findHead(id);
-            if (head == null || head.reclaimed || head.lastUndo >= undo) {
+            if (head == null || head.reclaimed || head.undos.contains(undo)) {
                 return head == null || ExpiryPolicy.isSettled(head) ? Result.SETTLED : Result.INCOMPLETE;
             }
             if (head.writeCount != writeCount) {
@@ -65,7 +65,7 @@ public final class PartApplier {
 
     private Result stageRows(MailboxId id, long stageId, int partIndex, boolean isSealed, long writeCount, Decoder in) {
         MailboxWriter mailbox = shard.findMailboxWriter(id);
-        if (mailbox == null || mailbox.getLastUndo() >= undo) {
+        if (mailbox == null || mailbox.hasAppliedUndo(undo)) {
             return mailbox == null || !mailbox.hasOverlay() ? Result.SETTLED : Result.INCOMPLETE;
         }
         boolean isStale = mailbox.head.writeCount != writeCount;
@@ -97,7 +97,7 @@ public final class PartApplier {
         if (overlay.header.stageId == stageId) {
             overlay.discard();
         }
-        return overlay.settle() && mailbox.getLastUndo() >= undo ? Result.SETTLED : Result.INCOMPLETE;
+        return overlay.settle() && mailbox.hasAppliedUndo(undo) ? Result.SETTLED : Result.INCOMPLETE;
     }
 
     private void copyRows(MailboxId id, Decoder in) {

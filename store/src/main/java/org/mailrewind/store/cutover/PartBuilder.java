@@ -1,5 +1,6 @@
 package org.mailrewind.store.cutover;
 
+import org.mailrewind.store.AppliedUndos;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeRoot;
@@ -27,15 +28,20 @@ public final class PartBuilder {
     private static final int MAX_ROWS_PER_CHANGE = 5;
 
     private final int maxDirectChangeCount;
-    private final WriteThrottle throttle = new WriteThrottle();
+    private final long firstOpenUndo;
+private final WriteThrottle throttle = new WriteThrottle();
     private int pageChangeCount;
     private @Nullable CutoverDraft stage;
     private int stagedPartCount;
     private int stageCount;
     private long lastVersion;
 
-    /** @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many */
-    public PartBuilder(int maxDirectChangeCount) {
+    /**
+ * @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many
+ * @param firstOpenUndo see {@link AppliedUndos#withCutover}
+ */
+public PartBuilder(int maxDirectChangeCount, long firstOpenUndo) {
+this.firstOpenUndo = firstOpenUndo;
         this.maxDirectChangeCount = maxDirectChangeCount;
         pageChangeCount = Math.clamp(maxDirectChangeCount, 1, MAX_PAGE_CHANGE_COUNT);
     }
@@ -74,7 +80,8 @@ public final class PartBuilder {
     public @Nullable EncodedPart findSettlement(StoredMailbox mailbox) {
         if (stage != null
                 && (!Overlay.expectsPart(mailbox, stage.stageId, stagedPartCount)
-                        || (!stage.queue.exceedsPart() && stage.folders.isOvertakenBy(mailbox)))) {
+                        || stage.isSuperseded(mailbox)
+|| (!stage.queue.exceedsPart() && stage.folders.isOvertakenBy(mailbox)))) {
             stage = null;
         }
         return stage == null && mailbox.hasOverlay()
@@ -109,7 +116,7 @@ public final class PartBuilder {
             int maxRowCount = MIN_PART_ROW_COUNT + MAX_ROWS_PER_CHANGE * maxDirectChangeCount;
             PartQueue queue = new PartQueue(false, maxRowCount, MAX_DIRECT_SIZE_BYTES);
             CutoverSeal seal = queueRows(
-                    new CutoverDraft(noticeHeader, 0, mailbox, createPages(changedIds), queue), mailbox, source);
+                    new CutoverDraft(noticeHeader, firstOpenUndo, 0, mailbox, createPages(changedIds), queue), mailbox, source);
             if (seal != null) {
                 return EncodedPart.encodeRows(mailbox, 0, 0, queue.takePart(), seal);
             }
@@ -117,7 +124,7 @@ public final class PartBuilder {
         source.takeTouchedIds();
         long stageId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         PartQueue queue = new PartQueue(true, MIN_PART_ROW_COUNT + 2 * maxDirectChangeCount, MAX_STAGED_SIZE_BYTES);
-        stage = new CutoverDraft(noticeHeader, stageId, mailbox, createPages(changedIds), queue);
+        stage = new CutoverDraft(noticeHeader, firstOpenUndo, stageId, mailbox, createPages(changedIds), queue);
         stagedPartCount = 0;
         stageCount++;
         return buildStagedPart(stage, mailbox, source);

@@ -88,7 +88,7 @@ public final class CutoverApplier {
             return false;
         }
         StoredMailbox mailbox = reader.findMailbox(id);
-        return mailbox != null && mailbox.getLastUndo() < state.getRepair().getUndo();
+        return mailbox != null && !mailbox.hasAppliedUndo(state.getRepair().getUndo());
     }
 
     static void addResults(ShardTransaction transaction, int mailboxCount, List<UndoTotals> addedTotals) {

@@ -35,7 +35,7 @@ public final class LoggedProgress {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
             if (mailbox != null
                     && committed.hasCommitResults()
-                    && mailbox.getLastUndo() >= committed.getUndo()
+                    && mailbox.hasAppliedUndo(committed.getUndo())
                     && !committed.getSkippedAddressesList().contains(address)) {
                 progress.addLateSkipAddresses(address);
             }
@@ -59,7 +59,7 @@ public final class LoggedProgress {
                 .setTotals(results.getTotals());
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
-            if (mailbox != null && mailbox.getLastUndo() == state.getRepair().getUndo()) {
+            if (mailbox != null && mailbox.head.undos.lastUndo() == state.getRepair().getUndo()) {
                 progress.addLateSkipAddresses(address);
             }
         }

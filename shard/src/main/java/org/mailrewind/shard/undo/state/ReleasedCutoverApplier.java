@@ -106,6 +106,6 @@ public final class ReleasedCutoverApplier {
     /** This check makes a cutover take effect exactly once, whichever leaders propose it. */
     private static @Nullable StoredMailbox findUncutMailbox(ShardReader reader, MailboxId id, long undo) {
         StoredMailbox mailbox = reader.findMailbox(id);
-        return mailbox == null || mailbox.getLastUndo() >= undo ? null : mailbox;
+        return mailbox == null || mailbox.hasAppliedUndo(undo) ? null : mailbox;
     }
 }

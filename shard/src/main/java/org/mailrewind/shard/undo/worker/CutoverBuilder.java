@@ -26,12 +26,13 @@ public final class CutoverBuilder {
     public CutoverBuilder(long undo, MailboxReplayer replayer, int maxInlineChangeCount) {
         this.undo = undo;
         this.replayer = replayer;
-        parts = new PartBuilder(maxInlineChangeCount);
+        // A shard has one open undo at a time.
+parts = new PartBuilder(maxInlineChangeCount, undo);
     }
 
     /** Returns whether the commit of {@code undo} has nothing left to do for the mailbox. */
     public static boolean isFinished(@Nullable StoredMailbox mailbox, long undo) {
-        return mailbox == null || (mailbox.getLastUndo() >= undo && !mailbox.hasOverlay());
+        return mailbox == null || (mailbox.hasAppliedUndo(undo) && !mailbox.hasOverlay());
     }
 
     /** Returns whether the last part is the whole cutover, unless it conflicts. */
@@ -51,7 +52,7 @@ public final class CutoverBuilder {
      */
     public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
         isSinglePart = false;
-        isPublished = mailbox.getLastUndo() >= undo;
+        isPublished = mailbox.hasAppliedUndo(undo);
         CutoverPart.Builder part =
                 CutoverPart.newBuilder().setMailbox(mailbox.getId().value());
         if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
@@ -72,7 +73,7 @@ public final class CutoverBuilder {
     private @Nullable CutoverPart buildReleasedPart(
             CutoverPart.Builder part, StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
         // At this level, the leader's maintenance folds a published overlay.
-        if (awaitsFeatureLevel || mailbox.getLastUndo() >= undo) {
+        if (awaitsFeatureLevel || mailbox.hasAppliedUndo(undo)) {
             return null;
         }
         replayer.catchUp(mailbox, isCancelled);

@@ -22,12 +22,12 @@ import org.mailrewind.store.TrackedIdTable.TrackedId;
  * that the replay filters again tracks the ids of that run, and any other those that it tracked live.
  *
  * <p>Each run has an <em>end undo</em>, at whose cutover it stops counting. That is its own undo up to rules version 2,
- * whose cutovers left the live ids as they were, and otherwise {@link #PERMANENT}.
+ * whose cutovers had their undo's number and left the live ids as they were, and otherwise {@link #PERMANENT}.
  */
 final class RepairedIds {
     static final long PERMANENT = Long.MAX_VALUE;
 
-    /** A last undo after which only the permanent runs count. */
+    /** A cutover number after which only the permanent runs count. */
     private static final long AFTER_ALL_CUTOVERS = PERMANENT - 1;
 
     private static final int POSITION_SIZE_BYTES = 32;
@@ -51,12 +51,12 @@ final class RepairedIds {
 
     DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery) {
         long position = delivery.getPosition();
-        long lastUndo = delivery.getLastUndo();
+        long lastCutover = delivery.getLastUndo();
         return new DuplicateTests(
                 hash -> findLatest(
                                 hash,
-                                new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastUndo)),
-                                lastUndo)
+                                new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastCutover)),
+                                lastCutover)
                         .timeMs(),
                 delivery.getTimeMs());
     }
@@ -96,7 +96,7 @@ final class RepairedIds {
         return endUndosByPosition.isEmpty() && permanentIdsByHash.isEmpty();
     }
 
-    /** Returns a row for each id on which the timelines differ. The replay must have caught up with {@code mailbox}. */
+    /** Returns a row, without a cutover number, for each id on which the timelines differ. The replay must have caught up with {@code mailbox}. */
     List<TrackedId> listCorrections(StoredMailbox mailbox, long undo) {
         List<TrackedId> corrections = new ArrayList<>();
         LongSet unstoredHashes = new LongOpenHashSet(permanentIdsByHash.keySet());
@@ -117,7 +117,7 @@ final class RepairedIds {
         }
         for (long hash : unstoredHashes) {
             ReplayedId id = findLatest(hash, null, AFTER_ALL_CUTOVERS);
-            corrections.add(new TrackedId(hash, startPosition + 1, id.timeMs(), id.timeMs(), undo, id.position()));
+            corrections.add(new TrackedId(hash, startPosition + 1, id.timeMs(), id.timeMs(), undo, 0, id.position()));
         }
         return corrections;
     }
@@ -138,27 +138,26 @@ final class RepairedIds {
                     position,
                     id.timeMs(),
                     Math.max(id.timeMs(), live.expiryStartMs()),
-                    undo,
-                    id.position()));
+                    undo, 0, id.position()));
         }
     }
 
     /** A cutover in the window corrected only the live timeline; the replay arrives at its result by itself. */
-    private boolean isValid(TrackedId row, long lastUndo) {
+    private boolean isValid(TrackedId row, long lastCutover) {
         return row.isCorrection()
                 ? row.position() <= startPosition
-                : endUndosByPosition.get(row.position()) <= lastUndo;
+                : endUndosByPosition.get(row.position()) <= lastCutover;
     }
 
     /** Returns the id's latest tracking on this timeline. Its position and time are zero if there is none. */
-    private ReplayedId findLatest(long hash, @Nullable TrackedId validRow, long lastUndo) {
+    private ReplayedId findLatest(long hash, @Nullable TrackedId validRow, long lastCutover) {
         long position = validRow == null ? 0 : validRow.position();
         ReplayedId latest = validRow == null
                 ? new ReplayedId(0, 0, PERMANENT)
                 : new ReplayedId(validRow.trackingPosition(), validRow.timeMs(), PERMANENT);
         for (Long2ObjectMap<ReplayedId> idsByHash : List.of(permanentIdsByHash, temporaryIdsByHash)) {
             ReplayedId replayed = idsByHash.get(hash);
-            if (replayed != null && replayed.endUndo() > lastUndo && replayed.position() > position) {
+            if (replayed != null && replayed.endUndo() > lastCutover && replayed.position() > position) {
                 position = replayed.position();
                 latest = replayed;
             }

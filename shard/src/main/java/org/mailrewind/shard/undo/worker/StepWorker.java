@@ -156,7 +156,7 @@ public final class StepWorker {
             try {
                 StoredMailbox mailbox = view.findMailbox(id);
                 // A skip comes too late for a cutover that is published, but whose overlay is not folded yet.
-                if (mailbox == null || (isSkipped(id) && mailbox.getLastUndo() < plan.getUndo())) {
+                if (mailbox == null || (isSkipped(id) && !mailbox.hasAppliedUndo(plan.getUndo()))) {
                     return FINISHED;
                 }
                 return state.getStep() == UndoStep.UNDO_STEP_COMMIT ? buildPart(mailbox) : replayMailbox(mailbox);

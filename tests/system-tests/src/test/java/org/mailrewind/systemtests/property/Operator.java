@@ -184,7 +184,7 @@ final class Operator {
                 }
                 checkedPosition[0] = view.getPosition();
                 for (MailboxUnderTest mailbox : List.copyOf(pending)) {
-                    if (view.findMailbox(mailbox.id).getLastUndo() == undo) {
+                    if (view.findMailbox(mailbox.id).getLastCutover() == undo) {
                         pending.remove(mailbox);
                         mailbox.awaitsCutover = false;
                         mailbox.runStep(() -> notices.add(CutoverChecks.checkCutover(mailbox, repair)));
