@@ -5,8 +5,8 @@ import java.util.Locale;
 import java.util.Set;
 
 /**
- * Rule 6: the folders into which moving a message is a deletion. Many mail programs ignore the special-use attributes,
- * and create a trash or junk folder of their own. The names belong to rules version 3: changing them changes results.
+ * The folders into which moving a message is a deletion. Many mail programs ignore the special-use attributes,
+ * and create a trash or junk folder of their own. Replicas and replays must agree on the names.
  */
 public final class DisposalFolders {
     /** In lower case and NFC. */
@@ -57,8 +57,13 @@ public final class DisposalFolders {
 
     private DisposalFolders() {}
 
+    /** Before rules version 3, only Junk and Trash count. */
     public static boolean contains(String name, RulesVersion version) {
-        if (FolderNames.isJunkOrTrash(name) || !version.isAtLeast(RulesVersion.V3)) {
+        return version.isAtLeast(RulesVersion.V3) ? contains(name) : FolderNames.isJunkOrTrash(name);
+    }
+
+    public static boolean contains(String name) {
+        if (FolderNames.isPermanent(name)) {
             return FolderNames.isJunkOrTrash(name);
         }
         // Programs that were set up for another server keep their folders below INBOX.

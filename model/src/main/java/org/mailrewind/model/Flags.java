@@ -161,8 +161,11 @@ public final class Flags {
     }
 
     public static FlagSet withSystemBits(FlagSet flags, int systemBits) {
-        return flags.getSystem() == systemBits
-                ? flags
+        if (flags.getSystem() == systemBits) {
+            return flags;
+        }
+        return flags.getKeywordsCount() == 0
+                ? of(systemBits)
                 : flags.toBuilder().setSystem(systemBits).build();
     }
 

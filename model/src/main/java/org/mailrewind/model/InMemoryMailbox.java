@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A mailbox in the heap, such as a past timeline. It checks the preconditions of {@link MailboxState}. */
@@ -17,6 +18,10 @@ public final class InMemoryMailbox implements MailboxState {
     private final Map<String, Set<MessageId>> folders = new TreeMap<>();
     private final Set<String> subscriptions = new TreeSet<>();
     private final Set<EmailId> discardedEmails = new HashSet<>();
+
+    /** Includes the home of every guard. */
+    private final Set<String> homes = new HashSet<>();
+
     private boolean deleted;
     private long lastUndo;
 
@@ -55,6 +60,9 @@ public final class InMemoryMailbox implements MailboxState {
             getFolder(previous.folder()).remove(message.id());
         }
         destination.add(message.id());
+        if (message.guard() != null) {
+            homes.add(message.guard().home());
+        }
     }
 
     @Override
@@ -69,6 +77,21 @@ public final class InMemoryMailbox implements MailboxState {
     @Override
     public Collection<MessageId> listMessageIds(String folder) {
         return List.copyOf(getFolder(folder));
+    }
+
+    /** Without the emails' bytes, only a guard links different emails. */
+    @Override
+    public List<Message> listFamily(Message member) {
+        long familyId = Guard.getFamilyId(member);
+        return messages.values().stream()
+                .filter(other -> other.emailId().equals(member.emailId())
+                        || (familyId != 0 && Guard.getFamilyId(other) == familyId))
+                .toList();
+    }
+
+    @Override
+    public boolean hasMessage(EmailId id) {
+        return messages.values().stream().anyMatch(message -> message.emailId().equals(id));
     }
 
     @Override
@@ -86,6 +109,7 @@ public final class InMemoryMailbox implements MailboxState {
     @Override
     public void renameFolder(String source, String destination) {
         createFolder(destination);
+        replaceGuards(source, guard -> guard.withHome(destination));
         mergeFolder(source, destination);
     }
 
@@ -95,6 +119,17 @@ public final class InMemoryMailbox implements MailboxState {
             throw new IllegalStateException("folder " + name + " is not empty");
         }
         folders.remove(name);
+        replaceGuards(name, guard -> guard.withDeletedHome(0));
+    }
+
+    private void replaceGuards(String home, UnaryOperator<Guard> replacement) {
+        if (homes.remove(home)) {
+            for (Message message : List.copyOf(messages.values())) {
+                if (message.guard() != null && message.guard().home().equals(home)) {
+                    putMessage(message.withGuard(replacement.apply(message.guard())));
+                }
+            }
+        }
     }
 
     @Override

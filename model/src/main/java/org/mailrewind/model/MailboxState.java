@@ -1,10 +1,11 @@
 package org.mailrewind.model;
 
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The logical state of one mailbox on one timeline, as {@link VerbApplier} reads and changes it. UIDs, MODSEQs, shown
+ * The logical state of one mailbox on one timeline, as a verb reads and changes it. UIDs, MODSEQs, shown
  * levels and quota are the store's concern. Reads reflect all earlier writes. One thread uses an instance at a time.
  *
  * <p>Callers guarantee each stated precondition, so an implementation need not check it.
@@ -25,15 +26,29 @@ public interface MailboxState {
     /** Returns a copy of the ids in an existing folder. Live, it is called only for a folder that is being removed. */
     Collection<MessageId> listMessageIds(String folder);
 
+    /**
+     * Returns the messages of the family of {@code member}, including it, in any order. For an unguarded message this can
+     * take a scan, so only a forwarded deletion asks about one.
+     */
+    List<Message> listFamily(Message member);
+
+    boolean hasMessage(EmailId id);
+
     boolean hasFolder(String name);
+
+    default void ensureFolder(String name) {
+        if (!hasFolder(name)) {
+            createFolder(name);
+        }
+    }
 
     /** Creates a missing folder, and not its parents. */
     void createFolder(String name);
 
-    /** Gives an existing folder, and not its children, an unused name. */
+    /** Gives an existing folder, and not its children, an unused name. The homes of guards follow it. */
     void renameFolder(String source, String destination);
 
-    /** Removes an existing, empty folder. */
+    /** Removes an existing, empty folder. Guards whose home it was have a deleted home from then on. */
     void removeFolder(String name);
 
     /** Moves all messages of an existing folder to another existing folder, and removes the first. */
@@ -45,6 +60,17 @@ public interface MailboxState {
             }
         }
         removeFolder(source);
+    }
+
+    /** Applies a RenameFolder: {@code destination} exists afterwards, with any messages of {@code source}. */
+    default void renameOrMergeFolder(String source, String destination) {
+        if (!hasFolder(source)) {
+            ensureFolder(destination);
+        } else if (!hasFolder(destination)) {
+            renameFolder(source, destination);
+        } else if (!source.equals(destination)) {
+            mergeFolder(source, destination);
+        }
     }
 
     boolean isSubscribed(String name);

@@ -2,6 +2,7 @@ package org.mailrewind.model;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.mailrewind.model.proto.LayoutEventKind;
 import org.mailrewind.model.proto.MessageImages;
 
 /** Passes one verb's reads and writes to the live state, and adds the images and layout events to its record. */
-final class RecordingState implements MailboxState {
+public final class RecordingState implements MailboxState {
     private static final class Versions {
         final @Nullable Message before;
 
         @Nullable
         Message after;
+
+        boolean isReturned;
 
         Versions(@Nullable Message before) {
             this.before = before;
@@ -28,13 +31,13 @@ final class RecordingState implements MailboxState {
     private final HistoryRecord.Builder record;
     private final Map<MessageId, Versions> messages = new LinkedHashMap<>();
 
-    RecordingState(MailboxState live, HistoryRecord.Builder record) {
+    public RecordingState(MailboxState live, HistoryRecord.Builder record) {
         this.live = live;
         this.record = record;
     }
 
     /** Adds the images of every message that the verb read or wrote. */
-    void addImages() {
+    public void addImages() {
         for (Versions versions : messages.values()) {
             Message message = versions.after != null ? versions.after : versions.before;
             if (message == null) {
@@ -42,7 +45,8 @@ final class RecordingState implements MailboxState {
             }
             MessageImages.Builder images = MessageImages.newBuilder()
                     .setMessageId(message.id().value())
-                    .setEmailId(message.emailId().value());
+                    .setEmailId(message.emailId().value())
+                    .setReturned(versions.isReturned);
             if (versions.before != null) {
                 images.setBefore(versions.before.toImage());
             }
@@ -53,6 +57,10 @@ final class RecordingState implements MailboxState {
             }
             record.addImages(images);
         }
+    }
+
+    public void markReturned(MessageId id) {
+        loadVersions(id).isReturned = true;
     }
 
     @Override
@@ -85,6 +93,17 @@ final class RecordingState implements MailboxState {
     @Override
     public Collection<MessageId> listMessageIds(String folder) {
         return live.listMessageIds(folder);
+    }
+
+    /** Adds no image. A caller must {@linkplain #getMessage read} a member before it changes that one. */
+    @Override
+    public List<Message> listFamily(Message member) {
+        return live.listFamily(member);
+    }
+
+    @Override
+    public boolean hasMessage(EmailId id) {
+        return live.hasMessage(id);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package org.mailrewind.model;
 
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 
 /** Classifies verbs. */
@@ -26,7 +29,7 @@ public final class Verbs {
                     RENAME_FOLDER,
                     DELETE_FOLDER,
                     SUBSCRIBE -> true;
-            case DELIVER, PURGE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ACTION_NOT_SET -> false;
+            case DELIVER, PURGE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ADOPT_GUARDS, ACTION_NOT_SET -> false;
         };
     }
 
@@ -42,5 +45,42 @@ public final class Verbs {
                         .findFieldByNumber(verb.getActionCase().getNumber())
                         .getMessageType()
                         .getName();
+    }
+
+    public static boolean isRemoval(Verb verb) {
+        return verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge();
+    }
+
+    /** Returns whether the verb adds \Deleted, moves to a disposal folder, or is a removal. */
+    public static boolean isDeletion(Verb verb) {
+        return isRemoval(verb)
+                || addsAny(verb.getSetFlags(), Flags.DELETED)
+                || (verb.hasMove() && DisposalFolders.contains(verb.getMove().getDestination()));
+    }
+
+    /** Returns whether the verb marks the one message as read whose body its session has just fetched. */
+    public static boolean isOpening(Verb verb) {
+        SetFlags setFlags = verb.getSetFlags();
+        return setFlags.getBodyFetched()
+                && verb.getMessagesCount() == 1
+                && !setFlags.getSplit()
+                && addsAny(setFlags, Flags.SEEN)
+                && !addsAny(setFlags, Flags.DELETED);
+    }
+
+    /** A replacing write counts as adding each flag that it lists. */
+    public static boolean addsAny(SetFlags setFlags, int systemBits) {
+        return setFlags.getOperation() != FlagOperation.FLAG_OPERATION_REMOVE
+                && Flags.hasAny(setFlags.getFlags(), systemBits);
+    }
+
+    /** Returns the destination of a Move, Copy or Append, and otherwise null. */
+    public static @Nullable String findDestination(Verb verb) {
+        return switch (verb.getActionCase()) {
+            case MOVE -> verb.getMove().getDestination();
+            case COPY -> verb.getCopy().getDestination();
+            case APPEND -> verb.getAppend().getFolder();
+            default -> null;
+        };
     }
 }

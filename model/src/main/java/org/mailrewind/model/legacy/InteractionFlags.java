@@ -1,4 +1,6 @@
-package org.mailrewind.model;
+package org.mailrewind.model.legacy;
+
+import org.mailrewind.model.Message;
 
 /**
  * Encodes {@link Message#interactionFlags}: what clients did with a displaced message (rule 6), together with the
@@ -42,11 +44,6 @@ public final class InteractionFlags {
     /** Returns whether the message was copied while displaced, to a folder other than Junk and Trash, since that cutover. */
     public static boolean isCopied(Message message, long lastUndo) {
         return hasAny(message, lastUndo, COPIED);
-    }
-
-    /** Returns the flags that replace {@code encoded} when the cutover of {@code undo} moves their message. */
-    public static long computeAfterMove(long encoded, long lastUndo, long undo) {
-        return (getUnexpired(encoded, lastUndo) & OPENED) == 0 ? 0 : encodeUndo(undo) | OPENED_WITH_RETIRED_UID;
     }
 
     static boolean hasAny(Message message, long lastUndo, long flags) {

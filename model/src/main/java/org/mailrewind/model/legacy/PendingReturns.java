@@ -1,33 +1,34 @@
-package org.mailrewind.model;
+package org.mailrewind.model.legacy;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DisposalFolders;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 
-/**
- * The return folders that outlast a Cutover, on one timeline. Each verb records the live state of its messages, so the
- * shard and replay run the same transitions, and replay can start anywhere.
- */
+/** The transitions of release 0.3.0's pending returns, for the entries that one verb records. */
 public final class PendingReturns {
     /** The flags that a message loses when it returns. */
     public static final FlagSet CLEARED_FLAGS = Flags.of(Flags.DELETED | Flags.SEEN);
 
     private final Map<MessageId, PendingReturn> entries = new HashMap<>();
-    private long firstReplayedUndo = Long.MAX_VALUE;
 
     /** Returns whether {@code entry} overrides the removal of its group's last message from {@code folder}. */
     public static boolean overridesRemoval(PendingReturn entry, String folder) {
         return !entry.getFolder().isEmpty()
-                && !UndoRules.endsReturnFolder(entry.getFolder(), folder)
+                && !endsReturnFolder(entry.getFolder(), folder)
                 && !FolderNames.isJunkOrTrash(folder);
     }
 
@@ -41,20 +42,6 @@ public final class PendingReturns {
     /** Returns the entries of the messages that the applied verbs have named, created or listed. */
     public Map<MessageId, PendingReturn> getEntries() {
         return Collections.unmodifiableMap(entries);
-    }
-
-    public boolean containsMessage(long messageId) {
-        return !entries.isEmpty() && entries.containsKey(new MessageId(messageId));
-    }
-
-    /** Returns false if {@link #isRecomputed} is false for every entry. */
-    public boolean hasReplayedCutover() {
-        return firstReplayedUndo != Long.MAX_VALUE;
-    }
-
-    /** Returns whether {@code liveEntry} got its folder within the replayed history, so that it is void on this timeline. */
-    public boolean isRecomputed(PendingReturn liveEntry) {
-        return liveEntry.getUndo() >= firstReplayedUndo;
     }
 
     /** Applies the verb at {@code position}. {@code findMessage} reads the mailbox before that verb. */
@@ -86,24 +73,7 @@ public final class PendingReturns {
         }
     }
 
-    /** Notes a cancelled verb. Its copies inherit their sources' entries, because rule 2 can reinstate them. */
-    void skipVerb(long position, Verb verb, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
-        loadRecordedEntries(verb);
-        for (int index = 0; index < verb.getMessagesCount() && (verb.hasCopy() || verb.hasAppend()); index++) {
-            NamedMessage named = verb.getMessages(index);
-            MessageId sourceId = new MessageId(named.getMessageId());
-            PendingReturn source = entries.get(sourceId);
-            if (source != null) {
-                PendingReturn copy = named.getForwarded() && source.getFolder().isEmpty()
-                        ? applyTransfer(named, verb.getCopy().getDestination(), findMessage, lastUndo)
-                        : source;
-                putCopy(position, index, verb, copy);
-                entries.put(sourceId, source);
-            }
-        }
-    }
-
-    /** Adds the entries that {@code verb} records, unless this timeline has its own. */
+    /** Adds the entries that {@code verb} records. */
     private void loadRecordedEntries(Verb verb) {
         for (NamedMessage named : verb.getMessagesList()) {
             if (named.hasPendingReturn()) {
@@ -115,34 +85,7 @@ public final class PendingReturns {
     }
 
     private void loadRecordedEntry(long messageId, PendingReturn recorded) {
-        entries.putIfAbsent(new MessageId(messageId), isRecomputed(recorded) ? withFolder(recorded, "") : recorded);
-    }
-
-    void recordCutover(long undo) {
-        firstReplayedUndo = Math.min(firstReplayedUndo, undo);
-    }
-
-    /** Puts {@code messages} into one group. Those that have a group keep it. */
-    void addGroup(List<Message> messages) {
-        long groupId = messages.stream()
-                .map(message -> entries.get(message.id()))
-                .filter(Objects::nonNull)
-                .map(PendingReturn::getGroupId)
-                .findFirst()
-                .orElse(messages.getLast().emailId().value());
-        for (Message message : messages) {
-            entries.putIfAbsent(
-                    message.id(),
-                    PendingReturn.newBuilder()
-                            .setEmailId(message.emailId().value())
-                            .setGroupId(groupId)
-                            .build());
-        }
-    }
-
-    /** Gives message {@code id} the folder of {@code entry}, unless it has one. */
-    void addEntry(MessageId id, PendingReturn entry) {
-        entries.merge(id, entry, (old, _) -> old.getFolder().isEmpty() ? withFolder(old, entry.getFolder()) : old);
+        entries.putIfAbsent(new MessageId(messageId), recorded);
     }
 
     PendingReturn getEntry(MessageId id) {
@@ -157,19 +100,12 @@ public final class PendingReturns {
         setFolder(id, "");
     }
 
-    PendingReturns createCopy() {
-        PendingReturns copy = new PendingReturns();
-        copy.entries.putAll(entries);
-        copy.firstReplayedUndo = firstReplayedUndo;
-        return copy;
-    }
-
     /** Updates and returns the entry of a message that is moved or copied to {@code destination}. */
     private PendingReturn applyTransfer(
             NamedMessage named, String destination, Function<MessageId, @Nullable Message> findMessage, long lastUndo) {
         MessageId id = new MessageId(named.getMessageId());
         boolean isDeletion = DisposalFolders.contains(destination, RulesVersion.V3);
-        if (UndoRules.endsReturnFolder(getEntry(id).getFolder(), named.getObservedFolder()) && !named.getForwarded()) {
+        if (endsReturnFolder(getEntry(id).getFolder(), named.getObservedFolder()) && !named.getForwarded()) {
             // The client found the message where it belongs, as after a forwarded copy.
             clearFolder(id);
         }
@@ -186,7 +122,7 @@ public final class PendingReturns {
         }
         // Rule 6 decides about a forwarded deletion, and may skip it.
         if ((isDeletion && !named.getForwarded())
-                || UndoRules.endsReturnFolder(getEntry(id).getFolder(), destination)) {
+                || endsReturnFolder(getEntry(id).getFolder(), destination)) {
             clearFolder(id);
         }
         return getEntry(id);
@@ -219,7 +155,7 @@ public final class PendingReturns {
     }
 
     private static boolean isMisfiledAndUnopened(Message message, NamedMessage named, long lastUndo) {
-        return UndoRules.isOutsideObservedFolder(message, named)
+        return Protection.isDisplaced(message, named)
                 && !named.getObservedFolder().equals(FolderNames.INBOX)
                 && !FolderNames.isJunkOrTrash(message.folder())
                 && !InteractionFlags.hasAny(
@@ -228,11 +164,15 @@ public final class PendingReturns {
 
     private static boolean isOpening(SetFlags setFlags) {
         return setFlags.getBodyFetched()
-                && UndoRules.addsAny(setFlags, Flags.SEEN)
-                && !UndoRules.addsAny(setFlags, Flags.DELETED);
+                && Verbs.addsAny(setFlags, Flags.SEEN)
+                && !Verbs.addsAny(setFlags, Flags.DELETED);
     }
 
     private static PendingReturn withFolder(PendingReturn entry, String folder) {
         return entry.toBuilder().setFolder(folder).build();
+    }
+
+    private static boolean endsReturnFolder(String returnFolder, String destination) {
+        return destination.equals(returnFolder) || destination.equals(FolderNames.INBOX);
     }
 }

@@ -1,0 +1,192 @@
+package org.mailrewind.model.rules;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+
+/** The messages and the guard of one family on one timeline. The rules read this guard, and not those in the messages. */
+public final class Family {
+    /** In ascending order of id. Most families have one message, and a replay holds two instances for each. */
+    private Message[] messages;
+
+    private int messageCount;
+    private @Nullable Guard guard;
+
+    public Family() {
+        messages = new Message[1];
+    }
+
+    /** Creates the family of stored {@code members}, with the guard that they carry. */
+    public Family(Collection<Message> members) {
+        messages = members.toArray(Message[]::new);
+        messageCount = messages.length;
+        Arrays.sort(messages, Comparator.comparing(Message::id));
+        for (int index = 0; index < messageCount && guard == null; index++) {
+            guard = messages[index].guard();
+        }
+    }
+
+    private Family(Family other) {
+        messages = Arrays.copyOf(other.messages, Math.max(1, other.messageCount));
+        messageCount = other.messageCount;
+        guard = other.guard;
+    }
+
+    public Family createCopy() {
+        return new Family(this);
+    }
+
+    public int getMessageCount() {
+        return messageCount;
+    }
+
+    public boolean isEmpty() {
+        return messageCount == 0;
+    }
+
+    /** Returns a snapshot of the messages, oldest first. */
+    public List<Message> listMessages() {
+        return messageCount == 1 ? List.of(messages[0]) : Arrays.asList(Arrays.copyOf(messages, messageCount));
+    }
+
+    public @Nullable Message findMessage(MessageId id) {
+        int index = findIndex(id);
+        return index < 0 ? null : messages[index];
+    }
+
+    public boolean hasMessage(MessageId id) {
+        return findIndex(id) >= 0;
+    }
+
+    public void putMessage(Message message) {
+        int index = findIndex(message.id());
+        if (index < 0) {
+            index = -index - 1;
+            if (messageCount == messages.length) {
+                messages = Arrays.copyOf(messages, Math.max(1, 2 * messageCount));
+            }
+            System.arraycopy(messages, index, messages, index + 1, messageCount - index);
+            messageCount++;
+        }
+        messages[index] = message;
+    }
+
+    public void removeMessage(MessageId id) {
+        int index = findIndex(id);
+        if (index >= 0) {
+            messageCount--;
+            System.arraycopy(messages, index + 1, messages, index, messageCount - index);
+            Arrays.fill(messages, messageCount, messageCount + 1, null);
+        }
+    }
+
+    public boolean hasKeptMessage() {
+        for (int index = 0; index < messageCount; index++) {
+            if (messages[index].isKept()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the folder of message {@code id} if it is kept, and otherwise null. */
+    @Nullable
+    String findKeptFolder(MessageId id) {
+        Message message = findMessage(id);
+        return message != null && message.isKept() ? message.folder() : null;
+    }
+
+    /** Returns the kept messages that {@code other} does not keep in the same folder, oldest first. */
+    List<Message> listKeptUnlike(Family other) {
+        List<Message> result = new ArrayList<>(1);
+        for (int index = 0; index < messageCount; index++) {
+            Message message = messages[index];
+            if (message.isKept() && !message.folder().equals(other.findKeptFolder(message.id()))) {
+                result.add(message);
+            }
+        }
+        return result;
+    }
+
+    public @Nullable Guard getGuard() {
+        return guard;
+    }
+
+    public void setGuard(@Nullable Guard guard) {
+        this.guard = guard;
+    }
+
+    /** Returns the guard that each message must carry in the store. */
+    public @Nullable Guard computeStoredGuard() {
+        if (guard == null) {
+            return null;
+        }
+        long lowestEmailId = Long.MAX_VALUE;
+        for (int index = 0; index < messageCount; index++) {
+            lowestEmailId = Math.min(lowestEmailId, messages[index].emailId().value());
+        }
+        return guard.withFamilyId(messageCount > 1 ? lowestEmailId : 0);
+    }
+
+    /** Moves the messages and the home in {@code source} to {@code destination}. */
+    public void renameFolder(String source, String destination) {
+        moveMessages(source, destination);
+        if (guard != null && guard.home().equals(source)) {
+            guard = guard.withHome(destination);
+        }
+    }
+
+    /** Moves the messages and the home in the deleted folder to INBOX. */
+    public void deleteFolder(String name, long folderId) {
+        moveMessages(name, FolderNames.INBOX);
+        if (guard != null && guard.home().equals(name)) {
+            guard = guard.withDeletedHome(folderId);
+        }
+    }
+
+    /** Compares the messages' ids, folders and flags, and the guards. */
+    public boolean hasSameState(Family other) {
+        if (messageCount != other.messageCount || !Guard.areEquivalent(guard, other.guard)) {
+            return false;
+        }
+        for (int index = 0; index < messageCount; index++) {
+            if (!messages[index].hasSameFolderAndFlags(other.findMessage(messages[index].id()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void moveMessages(String source, String destination) {
+        for (int index = 0; index < messageCount; index++) {
+            if (messages[index].folder().equals(source)) {
+                messages[index] = messages[index].withFolder(destination);
+            }
+        }
+    }
+
+    /** Has the result of {@link Arrays#binarySearch}. */
+    private int findIndex(MessageId id) {
+        int low = 0;
+        int high = messageCount - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            int order = messages[middle].id().compareTo(id);
+            if (order == 0) {
+                return middle;
+            } else if (order < 0) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -low - 1;
+    }
+}

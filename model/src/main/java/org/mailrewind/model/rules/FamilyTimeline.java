@@ -1,0 +1,115 @@
+package org.mailrewind.model.rules;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Verb;
+
+/** One family on the timeline being computed. It applies the rules in their order; the package's other classes hold the rules. */
+public final class FamilyTimeline {
+    final Family family;
+
+    /** What rule 9 returns if the family has no message. */
+    @Nullable
+    Message lastRemoved;
+
+    /** Rule 12's images, or null without any. */
+    @Nullable
+    Family savedImages;
+
+    private DuplicateLimits limits = DuplicateLimits.NONE;
+
+    /** Takes ownership of {@code family}. */
+    FamilyTimeline(Family family) {
+        this.family = family;
+    }
+
+    /** Rule 3: starts a replay from the family's live state. */
+    public static FamilyTimeline startReplay(Family live, RuleContext context) {
+        FamilyTimeline timeline = new FamilyTimeline(live.createCopy());
+        timeline.limits = DuplicateLimits.NONE.computeNext(live, live, context);
+        return timeline;
+    }
+
+    public Family getFamily() {
+        return family;
+    }
+
+    /** Visits every message that the timeline holds, including removed ones that can come back. */
+    public void visitRetainedMessages(Consumer<Message> visitor) {
+        family.listMessages().forEach(visitor);
+        if (savedImages != null) {
+            savedImages.listMessages().forEach(visitor);
+        }
+        if (lastRemoved != null) {
+            visitor.accept(lastRemoved);
+        }
+    }
+
+    /** Applies rules 4, 8 and 9 to the live family, of which {@code before} is a copy. */
+    void applyLiveVerb(FamilyVerb verb, Family before, RuleContext context) {
+        applyVerb(verb, before, context);
+        if (Verbs.isRemoval(verb.verb()) || verb.isForwarded()) {
+            Guards.returnMessage(this, context);
+        }
+        Guards.dropUnstorableGuard(family);
+    }
+
+    /** Replays a record, around which the live family was {@code before} and {@code after}. */
+    public void replayRecord(FamilyVerb verb, boolean isCancelled, Family before, Family after, RuleContext context) {
+        Verb action = verb.verb();
+        boolean canStartGuard = isCancelled || action.hasCutover() || action.hasDeliver();
+        Family previous = canStartGuard ? family.createCopy() : null;
+        boolean hadKeptMessage = family.hasKeptMessage();
+        if (action.hasCutover()) {
+            SavedImages.restoreImages(this, context);
+            limits.removeExcess(family, before, context);
+            SavedImages.dropEqualImages(this, after);
+        }
+        if (!isCancelled) {
+            applyVerb(verb, before, context);
+        }
+        if (previous != null) {
+            Guards.startIfDifferent(this, previous, before, after);
+        }
+        if (after.hasKeptMessage()) {
+            Guards.returnMessage(this, context);
+        }
+        if (!isCancelled && !verb.operands().isEmpty() && Verbs.isDeletion(action)) {
+            MissingMessages.reinstateReliedMessage(family, verb, before, after, hadKeptMessage, context);
+        }
+        Guards.dropUnstorableGuard(family);
+        limits = limits.computeNext(family, after, context);
+    }
+
+    /** Returns the family after the new cutover, without changing this timeline. The caller must not change the result. */
+    public Family computeCutoverResult(Family live, RuleContext context) {
+        boolean canReturn = family.getGuard() != null && !family.hasKeptMessage();
+        if (savedImages == null && family.getMessageCount() <= 1 && !canReturn) {
+            return family;
+        }
+        FamilyTimeline result = new FamilyTimeline(family.createCopy());
+        result.lastRemoved = lastRemoved;
+        result.savedImages = savedImages;
+        SavedImages.restoreImages(result, context);
+        limits.removeExcess(result.family, live, context);
+        if (!result.family.hasSameState(live)) {
+            Guards.returnMessage(result, context);
+        }
+        Guards.dropUnstorableGuard(result.family);
+        return result.family;
+    }
+
+    private void applyVerb(FamilyVerb recorded, Family live, RuleContext context) {
+        FamilyVerb verb = MissingMessages.supplyOperands(this, recorded, live, context);
+        Guards.startAtForwardedDeletion(family, verb);
+        boolean namesAllKept = family.getGuard() != null && Guards.namesAllKept(verb, family, live);
+        SavedImages.dropHandledImages(this, verb);
+        new VerbEffects(this, verb, live, context).applyVerb();
+        if (Guards.isEndedBy(verb, family, live, namesAllKept)) {
+            family.setGuard(null);
+        }
+        VerbEffects.followFolderVerb(this, verb.verb(), context);
+    }
+}

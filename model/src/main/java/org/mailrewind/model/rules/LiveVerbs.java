@@ -1,0 +1,214 @@
+package org.mailrewind.model.rules;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
+import org.mailrewind.model.DiffApplier;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.HistoryRecords;
+import org.mailrewind.model.MailboxState;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RecordingState;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Append;
+import org.mailrewind.model.proto.Cutover;
+import org.mailrewind.model.proto.DeleteFolder;
+import org.mailrewind.model.proto.FollowUp;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.FamilyVerb.Operand;
+
+/**
+ * The shard's entry point from feature level 4: applies a verb to the live mailbox and produces its history record. It is
+ * deterministic, and no verb fails: the shard refuses a request before it becomes a verb.
+ */
+public final class LiveVerbs implements RuleContext {
+    /** A family of several messages, with the operands that the verb has in it. */
+    private record LoadedFamily(Family family, List<Operand> operands) {}
+
+    private final RecordingState state;
+    private final long position;
+    private final Verb verb;
+
+    /** The message that rule 9 has returned in the current family. */
+    private @Nullable MessageId returnedId;
+
+    private LiveVerbs(RecordingState state, long position, Verb verb) {
+        this.state = state;
+        this.position = position;
+        this.verb = verb;
+    }
+
+    /**
+     * Applies a verb, including a Cutover's diff, and completes its record.
+     *
+     * @param live the live state, which holds every message that the verb names
+     * @param record has the position, the time, the verb and its origin
+     */
+    public static HistoryRecord apply(MailboxState live, HistoryRecord.Builder record) {
+        record.setLastUndo(live.getLastUndo());
+        RecordingState state = new RecordingState(live, record);
+        Verb verb = record.getVerb();
+        if (verb.hasDeliver()) {
+            long repeatOf = verb.getDeliver().getRepeatOf();
+            boolean createsMessages = repeatOf == 0 || !state.hasMessage(new EmailId(repeatOf));
+            record.setVerb(Deliveries.applyLive(state, record.getPosition(), verb.getDeliver(), createsMessages));
+        } else {
+            new LiveVerbs(state, record.getPosition(), verb).applyVerb();
+        }
+        state.addImages();
+        return record.build();
+    }
+
+    private void applyVerb() {
+        String destination = Verbs.findDestination(verb);
+        if (destination != null) {
+            state.ensureFolder(destination);
+        }
+        switch (verb.getActionCase()) {
+            case FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE -> applyToNamedFamilies();
+            case APPEND -> appendEmail(verb.getAppend());
+            case CONFIRM_SEEN -> {}
+            case CREATE_FOLDER -> state.ensureFolder(verb.getCreateFolder().getName());
+            case RENAME_FOLDER ->
+                state.renameOrMergeFolder(
+                        verb.getRenameFolder().getSource(),
+                        verb.getRenameFolder().getDestination());
+            case DELETE_FOLDER -> deleteFolder(verb.getDeleteFolder());
+            case SUBSCRIBE ->
+                state.setSubscribed(
+                        verb.getSubscribe().getName(), verb.getSubscribe().getSubscribed());
+            case DELETE_MAILBOX -> state.setDeleted(true);
+            case CUTOVER -> applyCutover(verb.getCutover());
+            case FOLLOW_UP -> replaceNotice(verb.getFollowUp());
+            case DELIVER, ADOPT_GUARDS, ACTION_NOT_SET ->
+                throw new IllegalArgumentException("the rules cannot apply the verb " + verb);
+        }
+    }
+
+    private void applyToNamedFamilies() {
+        List<LoadedFamily> families = new ArrayList<>(0);
+        Map<MessageId, LoadedFamily> familiesByMember = new HashMap<>(0);
+        // A named message can belong to the family of a later one, so all families are loaded before any change.
+        List<Message> messages = new ArrayList<>(verb.getMessagesCount());
+        for (NamedMessage named : verb.getMessagesList()) {
+            Message message = getNamedMessage(named);
+            messages.add(message);
+            boolean startsGuard =
+                    named.getForwarded() && message.guard() == null && message.isKept() && Verbs.isDeletion(verb);
+            if ((startsGuard || Guard.getFamilyId(message) != 0) && !familiesByMember.containsKey(message.id())) {
+                List<Message> members = state.listFamily(message).stream()
+                        .filter(member -> !familiesByMember.containsKey(member.id()))
+                        .toList();
+                families.add(new LoadedFamily(new Family(members), new ArrayList<>()));
+                members.forEach(member -> familiesByMember.put(member.id(), families.getLast()));
+            }
+        }
+        for (int ordinal = 0; ordinal < messages.size() && !families.isEmpty(); ordinal++) {
+            LoadedFamily loaded = familiesByMember.get(messages.get(ordinal).id());
+            if (loaded != null) {
+                loaded.operands().add(Operand.of(verb, ordinal, messages.get(ordinal)));
+            }
+        }
+        writeInOrder(messages, familiesByMember);
+    }
+
+    /** Writes the named messages and their copies in the verb's order, because the store assigns UIDs in the order of writes. */
+    private void writeInOrder(List<Message> messages, Map<MessageId, LoadedFamily> familiesByMember) {
+        Map<Family, FamilyUpdate> updatesByFamily = new LinkedHashMap<>(0);
+        for (int ordinal = 0; ordinal < messages.size(); ordinal++) {
+            Message message = messages.get(ordinal);
+            Operand operand = Operand.of(verb, ordinal, message);
+            LoadedFamily loaded = familiesByMember.get(message.id());
+            FamilyUpdate update = loaded == null
+                    ? applyRules(new Family(List.of(message)), List.of(operand))
+                    : updatesByFamily.computeIfAbsent(loaded.family(), family -> applyRules(family, loaded.operands()));
+            update.writeOperand(state, operand);
+        }
+        updatesByFamily.values().forEach(update -> update.writeUnnamedMessages(state));
+    }
+
+    private void appendEmail(Append append) {
+        if (FamilyVerb.hasSource(verb)) {
+            applyToNamedFamilies();
+            return;
+        }
+        verb.getMessagesList()
+                .forEach(named -> state.putMessage(getNamedMessage(named).withClientObserved()));
+        FamilyUpdate update = applyRules(loadFamily(append.getEqualMessageId()), List.of());
+        update.writeUnnamedMessages(state);
+        update.writeMessage(state, MessageId.of(position, 0), true);
+    }
+
+    private void deleteFolder(DeleteFolder delete) {
+        applyToNamedFamilies();
+        if (!delete.getPartial() && state.hasFolder(delete.getName())) {
+            state.mergeFolder(delete.getName(), FolderNames.INBOX);
+        }
+    }
+
+    private void applyCutover(Cutover cutover) {
+        DiffApplier.apply(state, cutover.getDiff());
+        state.setLastUndo(cutover.getUndo());
+        if (cutover.getHasNotice()) {
+            state.putMessage(HistoryRecords.createNotice(position));
+        }
+    }
+
+    private void replaceNotice(FollowUp followUp) {
+        applyRules(loadFamily(followUp.getReplacedMessageId()), List.of()).writeUnnamedMessages(state);
+        state.putMessage(HistoryRecords.createNotice(position));
+    }
+
+    /** Returns message {@code messageId} with the others that share its guard, or no message if it is zero or missing. */
+    private Family loadFamily(long messageId) {
+        Message message = messageId == 0 ? null : state.getMessage(new MessageId(messageId));
+        if (message == null) {
+            return new Family();
+        }
+        return new Family(Guard.getFamilyId(message) == 0 ? List.of(message) : state.listFamily(message));
+    }
+
+    private FamilyUpdate applyRules(Family before, List<Operand> operands) {
+        FamilyVerb familyVerb = new FamilyVerb(position, verb, operands, verb.hasAppend(), List.of());
+        FamilyTimeline timeline = new FamilyTimeline(before.createCopy());
+        returnedId = null;
+        timeline.applyLiveVerb(familyVerb, before, this);
+        return new FamilyUpdate(familyVerb, before, timeline.family, timeline.family.computeStoredGuard(), returnedId);
+    }
+
+    private Message getNamedMessage(NamedMessage named) {
+        MessageId id = new MessageId(named.getMessageId());
+        Message message = state.getMessage(id);
+        if (message == null) {
+            throw new IllegalStateException("a live verb named the missing message " + id);
+        }
+        return message;
+    }
+
+    @Override
+    public boolean hasFolder(String name) {
+        return state.hasFolder(name);
+    }
+
+    /** No live message is missing or unmatched, so no rule compares bytes. */
+    @Override
+    public long getContentId(EmailId emailId) {
+        return emailId.value();
+    }
+
+    @Override
+    public void reportEvent(MessageId id, Event event) {
+        if (event == Event.RETURNED) {
+            returnedId = id;
+        }
+    }
+}

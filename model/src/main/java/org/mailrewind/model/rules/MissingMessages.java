@@ -1,0 +1,119 @@
+package org.mailrewind.model.rules;
+
+import java.util.Comparator;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.rules.FamilyVerb.Operand;
+import org.mailrewind.model.rules.RuleContext.Event;
+
+/** Rules 5 and 10: messages that the user had live, and that this timeline lacks. */
+final class MissingMessages {
+    private MissingMessages() {}
+
+    /** Rule 5: supplies the operands that the family lacks, and returns {@code verb} without those that stay missing. */
+    static FamilyVerb supplyOperands(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleContext context) {
+        Family family = timeline.family;
+        boolean hasAllOperands = true;
+        for (Operand operand : verb.operands()) {
+            if (!family.hasMessage(operand.id())) {
+                hasAllOperands = false;
+                boolean isIgnored = Verbs.isRemoval(verb.verb())
+                        || (verb.verb().hasFetch() && (!family.isEmpty() || family.getGuard() != null));
+                if (!isIgnored) {
+                    supplyMessage(timeline, operand, live, context);
+                }
+            }
+        }
+        return hasAllOperands
+                ? verb
+                : verb.withOperands(verb.operands().stream()
+                        .filter(operand -> family.hasMessage(operand.id()))
+                        .toList());
+    }
+
+    private static void supplyMessage(FamilyTimeline timeline, Operand operand, Family live, RuleContext context) {
+        Family family = timeline.family;
+        if (family.isEmpty()) {
+            Guards.returnMessage(timeline, context);
+        }
+        Message unmatched = findUnmatched(family, operand.emailId(), operand.observedFolder(), live, context);
+        if (unmatched != null) {
+            replaceIds(family, unmatched.id(), operand);
+            if (timeline.savedImages != null) {
+                replaceIds(timeline.savedImages, unmatched.id(), operand);
+            }
+        } else if (family.isEmpty() || hasContent(family, operand.emailId(), context)) {
+            String folder = !family.isEmpty() && context.hasFolder(operand.observedFolder())
+                    ? operand.observedFolder()
+                    : FolderNames.JUNK;
+            family.putMessage(new Message(operand.id(), operand.emailId(), folder, Flags.NONE, false, 0));
+            context.reportEvent(operand.id(), Event.REINSTATED);
+        }
+    }
+
+    /** Returns a message with the bytes of {@code emailId} that {@code live} lacks: one in {@code folder} if possible, and then the oldest. */
+    static @Nullable Message findUnmatched(
+            Family family, EmailId emailId, String folder, Family live, RuleContext context) {
+        Message oldest = null;
+        for (Message message : family.listMessages()) {
+            if (!live.hasMessage(message.id())
+                    && context.getContentId(message.emailId()) == context.getContentId(emailId)) {
+                if (message.folder().equals(folder)) {
+                    return message;
+                }
+                oldest = oldest == null ? message : oldest;
+            }
+        }
+        return oldest;
+    }
+
+    /**
+     * Rule 10: a user who deletes one message may be relying on another.
+     *
+     * @param hadKeptMessage whether {@code family} had a kept message before {@code deletion}
+     */
+    static void reinstateReliedMessage(
+            Family family,
+            FamilyVerb deletion,
+            Family liveBefore,
+            Family liveAfter,
+            boolean hadKeptMessage,
+            RuleContext context) {
+        if (family.getGuard() != null || family.hasKeptMessage() || liveAfter.isEmpty()) {
+            return;
+        }
+        Set<MessageId> namedIds = deletion.collectNamedIds();
+        Predicate<Message> isLacking = message -> !family.hasMessage(message.id())
+                || (hadKeptMessage && message.isKept() && liveBefore.findKeptFolder(message.id()) != null);
+        liveAfter.listMessages().stream()
+                .filter(message -> !namedIds.contains(message.id()) && isLacking.test(message))
+                .min(Comparator.comparing((Message message) -> !message.isKept())
+                        .thenComparing(Message::id))
+                .ifPresent(message -> {
+                    family.putMessage(
+                            context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.JUNK));
+                    context.reportEvent(message.id(), Event.REINSTATED);
+                });
+    }
+
+    private static boolean hasContent(Family family, EmailId emailId, RuleContext context) {
+        return family.listMessages().stream()
+                .anyMatch(message -> context.getContentId(message.emailId()) == context.getContentId(emailId));
+    }
+
+    private static void replaceIds(Family family, MessageId oldId, Operand operand) {
+        Message message = family.findMessage(oldId);
+        if (message != null) {
+            family.removeMessage(oldId);
+            family.putMessage(
+                    new Message(operand.id(), operand.emailId(), message.folder(), message.flags(), false, 0));
+        }
+    }
+}

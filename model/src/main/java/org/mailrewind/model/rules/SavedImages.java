@@ -1,0 +1,81 @@
+package org.mailrewind.model.rules;
+
+import java.util.List;
+import org.mailrewind.model.DisposalFolders;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.FamilyVerb.Operand;
+import org.mailrewind.model.rules.RuleContext.Event;
+
+/** Rule 12: a guard returns only one message, so replay remembers each of several that the fault kept from the user. */
+final class SavedImages {
+    private SavedImages() {}
+
+    /** Saves {@code differing} if the family has several kept messages. */
+    static void saveIfSeveral(FamilyTimeline timeline, List<Message> differing) {
+        Family family = timeline.family;
+        if (family.getMessageCount() > 1
+                && family.listMessages().stream().filter(Message::isKept).count() > 1) {
+            if (timeline.savedImages == null) {
+                timeline.savedImages = new Family();
+            }
+            differing.forEach(timeline.savedImages::putMessage);
+        }
+    }
+
+    /** Restores each image whose message is no longer kept. */
+    static void restoreImages(FamilyTimeline timeline, RuleContext context) {
+        for (Message image : listImages(timeline)) {
+            if (timeline.family.findKeptFolder(image.id()) == null) {
+                timeline.family.putMessage(image);
+                context.reportEvent(image.id(), Event.RETURNED);
+            }
+        }
+    }
+
+    /** Drops the images of the messages about which the user decides with {@code verb}. */
+    static void dropHandledImages(FamilyTimeline timeline, FamilyVerb verb) {
+        for (Operand operand : verb.operands()) {
+            Message image = timeline.savedImages == null ? null : timeline.savedImages.findMessage(operand.id());
+            if (image != null && !operand.isSkipped() && isHandledBy(verb.verb(), operand, image)) {
+                dropImage(timeline, image.id());
+            }
+        }
+    }
+
+    /** Drops the images of the messages that a Cutover has made equal in {@code live}. */
+    static void dropEqualImages(FamilyTimeline timeline, Family live) {
+        for (Message image : listImages(timeline)) {
+            Message message = timeline.family.findMessage(image.id());
+            Message liveMessage = live.findMessage(image.id());
+            if (message == null ? liveMessage == null : message.hasSameFolderAndFlags(liveMessage)) {
+                dropImage(timeline, image.id());
+            }
+        }
+    }
+
+    static void dropImage(FamilyTimeline timeline, MessageId id) {
+        if (timeline.savedImages != null) {
+            timeline.savedImages.removeMessage(id);
+        }
+    }
+
+    private static boolean isHandledBy(Verb verb, Operand operand, Message image) {
+        String destination = Verbs.findDestination(verb);
+        if (Verbs.isOpening(verb) || (destination != null && !DisposalFolders.contains(destination))) {
+            return true;
+        }
+        boolean isObservedAtHome = operand.observedFolder().equals(FolderNames.INBOX)
+                || operand.observedFolder().equals(image.folder());
+        return Verbs.isDeletion(verb)
+                && !verb.hasExpunge()
+                && (isObservedAtHome || (operand.isForwarded() && verb.hasSetFlags()));
+    }
+
+    private static List<Message> listImages(FamilyTimeline timeline) {
+        return timeline.savedImages == null ? List.of() : timeline.savedImages.listMessages();
+    }
+}
