@@ -58,7 +58,7 @@ import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.raft.node.JRaftNode;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -85,7 +85,7 @@ class AdminServerTest {
     private static HttpClient client;
 
     @BeforeAll
-    static void startNode(@TempDir Path directory) throws IOException {
+    static void startNode(@TempDir Path directory) throws Exception {
         MeterRegistry registry = new SimpleMeterRegistry();
         NodeAddress node = new NodeAddress("admin-test", 1);
         network = new InMemoryNetwork();
@@ -109,6 +109,7 @@ class AdminServerTest {
                 new LeaderlessReplicas(),
                 registry));
         agent.start();
+        agent.initializeCluster();
         server = new AdminServer(
                 List.of(
                         new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN),
