@@ -21,7 +21,7 @@ public record Guard(
         long familyId,
         long deletedHomeId) {
     /** A larger family has no guard, which bounds the rows that one verb reads and writes for each named message. */
-    public static final int MAX_MESSAGE_COUNT = 256;
+    public static final int MAX_MESSAGE_COUNT = 16_384;
 
     /** Most guards equal this one, and share it. */
     private static final Guard UNSEEN_IN_INBOX = new Guard(FolderNames.INBOX, false, false, false, 0, 0);
