@@ -37,7 +37,7 @@ final class ManualCutovers implements ShardUndo.Factory {
             long folderId = mailbox.getFolders().find(source).getId();
             MailboxDiff.Builder diff = MailboxDiff.newBuilder();
             uids.stream().forEach(uid -> {
-                Message message = mailbox.getMessages().find(folderId, uid).toMessage(source);
+                Message message = mailbox.toMessage(mailbox.getMessages().find(folderId, uid));
                 Message repaired = repair.apply(message);
                 ChangeRecord.Builder change = diff.addChangesBuilder()
                         .setKind(ChangeKind.CHANGE_KIND_REMOVED)

@@ -30,6 +30,7 @@ public enum RulesVersion {
             case RELEASE_0_1 -> V1;
             case RELEASE_0_2 -> V2;
             case RELEASE_0_3 -> V3;
+            case RELEASE_0_4 -> V4;
         };
     }
 

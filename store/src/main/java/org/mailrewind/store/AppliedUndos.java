@@ -1,11 +1,12 @@
 package org.mailrewind.store;
 
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.List;
 import java.util.stream.Stream;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
+
 /**
  * The undos that have cut one mailbox over. Undos that are open together can do so in any order, so each cutover has a
  * <em>number</em>, which rises in the order of the cutovers. While the undos arrive in order, it is the undo's number.

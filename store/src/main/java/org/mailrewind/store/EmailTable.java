@@ -1,8 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.Sha256;
-import java.security.MessageDigest;
-import org.mailrewind.mime.HeaderBlock;
 import static org.mailrewind.store.kv.Family.ATTACHMENTS;
 import static org.mailrewind.store.kv.Family.BODIES;
 import static org.mailrewind.store.kv.Family.HEADERS;
@@ -10,6 +7,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,9 +17,11 @@ import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Sha256;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.body.BodyRows;
 import org.mailrewind.store.body.PackedBody;
@@ -40,11 +40,11 @@ public final class EmailTable {
     public static final int MAX_STORED_HEADER_BYTES = 1 << 20;
 
     /** A sender can give any number of emails one Message-ID. */
-private static final int MAX_LISTED_EMAIL_COUNT = 64;
+    private static final int MAX_LISTED_EMAIL_COUNT = 64;
 
-private static final int DIGEST_STEP_BYTES = 1 << 20;
+    private static final int DIGEST_STEP_BYTES = 1 << 20;
 
-private final Rows rows;
+    private final Rows rows;
     private final MailboxId mailbox;
 
     /** The rows of {@link #prefetchEmails} that no write has changed since. */
@@ -204,43 +204,43 @@ private final Rows rows;
     }
 
     /** Returns the oldest emails, at most {@link #MAX_LISTED_EMAIL_COUNT}, that have a live message and a Message-ID header with this hash. */
-public List<EmailId> listEmailIds(long messageIdHash) {
-List<EmailId> ids = new ArrayList<>(1);
-try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, messageIdHash))) {
-while (ids.size() < MAX_LISTED_EMAIL_COUNT && cursor.next()) {
-ids.add(decodeIndexedId(cursor));
-}
-}
-return ids;
-}
+    public List<EmailId> listEmailIds(long messageIdHash) {
+        List<EmailId> ids = new ArrayList<>(1);
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, messageIdHash))) {
+            while (ids.size() < MAX_LISTED_EMAIL_COUNT && cursor.next()) {
+                ids.add(decodeIndexedId(cursor));
+            }
+        }
+        return ids;
+    }
 
-private static EmailId decodeIndexedId(Cursor cursor) {
-Decoder key = Keys.decode(cursor.getKey());
-key.readOrdered();
-return new EmailId(key.readOrdered());
-}
+    private static EmailId decodeIndexedId(Cursor cursor) {
+        Decoder key = Keys.decode(cursor.getKey());
+        key.readOrdered();
+        return new EmailId(key.readOrdered());
+    }
 
-/** Returns the SHA-256 of the email without the header fields that mbsync and offlineimap add to an upload. */
-public ByteString computeContentDigest(EmailId id) {
-MessageDigest digest = Sha256.createDigest();
-byte[] header = readHeader(id);
-int offset = 0;
-for (var fields = HeaderBlock.of(header).openCursor(); fields.advance(); ) {
-if (fields.hasName("X-TUID") || fields.hasName("X-OfflineIMAP")) {
-digest.update(header, offset, fields.getStartOffset() - offset);
-offset = fields.getEndOffset();
-}
-}
-digest.update(header, offset, header.length - offset);
-StoredEmail email = get(id);
-for (long start = header.length; start < email.sizeBytes(); start += DIGEST_STEP_BYTES) {
-int end = (int) Math.min(email.sizeBytes(), start + DIGEST_STEP_BYTES);
-read(id, email, (int) start, end).asReadOnlyByteBufferList().forEach(digest::update);
-}
-return UnsafeByteOperations.unsafeWrap(digest.digest());
-}
+    /** Returns the SHA-256 of the email without the header fields that mbsync and offlineimap add to an upload. */
+    public ByteString computeContentDigest(EmailId id) {
+        MessageDigest digest = Sha256.createDigest();
+        byte[] header = readHeader(id);
+        int offset = 0;
+        for (var fields = HeaderBlock.of(header).openCursor(); fields.advance(); ) {
+            if (fields.hasName("X-TUID") || fields.hasName("X-OfflineIMAP")) {
+                digest.update(header, offset, fields.getStartOffset() - offset);
+                offset = fields.getEndOffset();
+            }
+        }
+        digest.update(header, offset, header.length - offset);
+        StoredEmail email = get(id);
+        for (long start = header.length; start < email.sizeBytes(); start += DIGEST_STEP_BYTES) {
+            int end = (int) Math.min(email.sizeBytes(), start + DIGEST_STEP_BYTES);
+            read(id, email, (int) start, end).asReadOnlyByteBufferList().forEach(digest::update);
+        }
+        return UnsafeByteOperations.unsafeWrap(digest.digest());
+    }
 
-/** Stores an email from {@code inlineHeader}, followed by {@code body} or by its complete upload. */
+    /** Stores an email from {@code inlineHeader}, followed by {@code body} or by its complete upload. */
     void create(EmailId id, StoredEmail email, ByteString inlineHeader, PackedBody body) {
         ByteString header = inlineHeader;
         if (email.chunkSizeBytes() == 0) {

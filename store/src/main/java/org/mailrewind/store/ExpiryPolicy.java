@@ -61,13 +61,13 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                         StoredEmail.Usage usage = StoredEmail.decode(value).usage();
                         yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
                     }
-                    case Keys.UID_REDIRECT, Keys.LOCAL_DELETION -> isRedirectExpired(value);
+                    case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY -> isRedirectExpired(value);
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
                     case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
                     case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.TRACKED_ID ->
                         new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();
-                    case Keys.RETURN_FOLDER -> ReturnFolderTable.isOrphaned(shard.rows, key, value);
+                    case Keys.RETURN_FOLDER -> isPendingReturnExpired(key, value);
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.
@@ -95,6 +95,13 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
         byte[] status = shard.rows.get(
                 Family.STATE, Keys.of(mailbox, Keys.FOLLOW_UP, Keys.decode(key).readOrdered()));
         return status == null || isRedirectExpired(status);
+    }
+
+    /** From feature level 4, the command that reclaims such a row first turns it into a guard. Until then it lasts as long as its email. */
+    private boolean isPendingReturnExpired(byte[] key, byte[] value) {
+        MailboxId mailbox = new MailboxId(new Decoder(key).readFixed());
+        return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                || shard.rows.get(Family.STATE, Keys.of(mailbox, Keys.EMAIL, new Decoder(value).readVarint())) == null;
     }
 
     private boolean isOlderThan(byte[] value, long ageMs) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
@@ -98,7 +98,7 @@ public final class HistoryTable {
     }
 
     /**
-     * Returns the entries of {@link HistoryRecorder#toLayoutIndexEntry} after {@code position}, in log order. It throws
+     * Returns the entries of {@link HistoryRecords#toLayoutIndexEntry} after {@code position}, in log order. It throws
      * as {@link MemoryMeter#accept} does if the memory budget cannot hold them.
      */
     public List<HistoryRecord> listLayoutEntries(long position) {
@@ -190,7 +190,7 @@ public final class HistoryTable {
      * @param stageId the stage whose rows hold a Cutover's change records, or zero
      */
     int append(HistoryRecord record, Collection<FolderChange> changes, long stageId) {
-        HistoryRecord layoutEntry = HistoryRecorder.toLayoutIndexEntry(record);
+        HistoryRecord layoutEntry = HistoryRecords.toLayoutIndexEntry(record);
         if (layoutEntry != null) {
             putLayoutEntry(record.getPosition(), 0, layoutEntry.toByteArray());
         }

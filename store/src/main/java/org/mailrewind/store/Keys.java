@@ -52,9 +52,11 @@ public final class Keys {
     static final char STAGED_RECORD = 'T'; // stage id, kind, page index (in release 0.1.0, message or email id)
     static final char NOTICE = 'U'; // undo; then the section and the index of each page
     static final char LOCAL_DELETION = 'V'; // message id; the value starts with the time from which it expires
-    static final char RETURN_FOLDER = 'W'; // zero or group id, message id; the value starts with the email id
+    public static final char RETURN_FOLDER = 'W'; // zero or group id, message id; the value starts with the email id
+    static final char FORWARDED_COPY = 'X'; // message id; the value starts with the time from which it expires
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
+    public static final char FAMILY_MEMBER = 'a'; // family id, message id
     /** Above every tag. */
     static final char LAST = '~';
 
@@ -86,7 +88,7 @@ public final class Keys {
         return start(tag).putFixed(mailbox.value()).build();
     }
 
-    static byte[] of(MailboxId mailbox, char tag) {
+    public static byte[] of(MailboxId mailbox, char tag) {
         return start(mailbox, tag).build();
     }
 
@@ -108,7 +110,7 @@ public final class Keys {
     }
 
     /** Returns a decoder at the fields of a STATE key. */
-    static Decoder decode(byte[] key) {
+    public static Decoder decode(byte[] key) {
         return new Decoder(key, MAILBOX_PREFIX_BYTES);
     }
 

@@ -91,9 +91,9 @@ public final class MailboxHead {
         }
         head.idSalt = in.hasRemaining() ? in.readInt() : 0;
         if (in.hasRemaining()) {
-head.undos = AppliedUndos.decode(head.undos.lastUndo(), in);
-}
-return head;
+            head.undos = AppliedUndos.decode(head.undos.lastUndo(), in);
+        }
+        return head;
     }
 
     public byte[] encode() {
@@ -118,15 +118,15 @@ return head;
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
         boolean storesUndos = !undos.isOrdered();
-if (gapCount != 0 || idSalt != 0 || storesUndos) {
+        if (gapCount != 0 || idSalt != 0 || storesUndos) {
             out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
         }
         if (idSalt != 0 || storesUndos) {
-out.putVarint(idSalt);
-}
-if (storesUndos) {
-undos.encode(out);
-}
+            out.putVarint(idSalt);
+        }
+        if (storesUndos) {
+            undos.encode(out);
+        }
         return out.build();
     }
 

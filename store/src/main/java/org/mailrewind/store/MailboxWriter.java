@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,17 +18,20 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.HistoryRecorder;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RecordingState;
+import org.mailrewind.model.legacy.LegacyVerbs;
+import org.mailrewind.model.proto.AdoptGuards;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.LiveVerbs;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.kv.AdjacentRows;
@@ -45,10 +49,16 @@ public final class MailboxWriter extends StoredMailbox {
     private final Map<MessageId, @Nullable StoredMessage> cachedMessages = new HashMap<>();
 
     private final Map<Long, FolderChange> verbChanges = new LinkedHashMap<>();
+    /** The {@link StoredGuard#undo} of each guarded message that this command's verbs have read. */
+    private final Map<EmailId, Long> guardUndosByEmail = new HashMap<>();
+
     private final Placer placer;
     private @Nullable Overlay overlay;
     private @Nullable ReleasedStage releasedStage;
     private Set<MessageId> forwardedIds = Set.of();
+    /** The families of the verb's unguarded, forwarded messages, once the rules have asked for one. */
+    private @Nullable Map<EmailId, List<StoredMessage>> forwardedFamilies;
+
     private long position;
     /** The undo whose Cutover is being applied, or zero. Only release 0.1.0 logs one as a verb, so it is also its number. */
     private long cutoverUndo;
@@ -104,6 +114,11 @@ public final class MailboxWriter extends StoredMailbox {
         return toMessage(message).toNamedMessage(message.shown() == ShownLevel.SHOWN_LEVEL_BODY);
     }
 
+    /** Returns the present row of {@code message}, which an earlier verb of this command may have changed. */
+    public StoredMessage refreshMessage(StoredMessage message) {
+        return Objects.requireNonNullElse(cachedMessages.get(message.id()), message);
+    }
+
     public @Nullable StoredMessage findMessage(MessageId messageId) {
         if (cachedMessages.containsKey(messageId)) {
             return cachedMessages.get(messageId);
@@ -122,6 +137,7 @@ public final class MailboxWriter extends StoredMailbox {
      */
     public HistoryRecord applyVerb(HistoryRecord.Builder record, Set<MessageId> forwardedIds) {
         this.forwardedIds = forwardedIds;
+        forwardedFamilies = null;
         position = shard.allocatePosition(id, head.version);
         prefetchEmails(record.getVerb());
         try {
@@ -129,6 +145,25 @@ public final class MailboxWriter extends StoredMailbox {
         } finally {
             emails.discardPrefetchedEmails();
         }
+    }
+
+    /** Logs an AdoptGuards verb that stores each message of {@code messagesByUndo}, with that undo in its guard. */
+    public void adoptGuards(Map<Long, List<Message>> messagesByUndo) {
+        position = shard.allocatePosition(id, head.version);
+        HistoryRecord.Builder record = HistoryRecord.newBuilder()
+                .setPosition(position)
+                .setTimeMs(shard.getTimeMs())
+                .setLastUndo(getLastCutover())
+                .setVerb(Verb.newBuilder().setAdoptGuards(AdoptGuards.getDefaultInstance()));
+        RecordingState state = new RecordingState(new State(), record);
+        messagesByUndo.forEach((undo, adopted) -> adopted.forEach(message -> {
+            // The read gives the record its before-image.
+            state.getMessage(message.id());
+            guardUndosByEmail.put(message.emailId(), undo);
+            state.putMessage(message);
+        }));
+        state.addImages();
+        appendRecord(record.build());
     }
 
     /** A verb that creates or removes messages changes the usage of each one's email. */
@@ -192,15 +227,21 @@ public final class MailboxWriter extends StoredMailbox {
     private HistoryRecord finishVerb(HistoryRecord.Builder record) {
         Verb verb = record.getVerb();
         cutoverUndo = verb.getCutover().getUndo();
-        HistoryRecord completed =
-                HistoryRecorder.apply(new State(), record.setPosition(position).setTimeMs(shard.getTimeMs()));
+        record.setPosition(position).setTimeMs(shard.getTimeMs());
+        HistoryRecord completed = getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                ? LiveVerbs.apply(new State(), record)
+                : LegacyVerbs.apply(new State(), record);
         applyUnrewoundEffects(verb);
+        appendRecord(completed);
+        return completed;
+    }
+
+    private void appendRecord(HistoryRecord completed) {
         shard.counters.retainedBytes += history.append(completed, verbChanges.values(), publishedStageId);
         verbChanges.clear();
         head.version = position;
         head.verbCount++;
         flush();
-        return completed;
     }
 
     private void applyUnrewoundEffects(Verb verb) {
@@ -434,6 +475,11 @@ public final class MailboxWriter extends StoredMailbox {
         }
 
         @Override
+        protected long getGuardUndo(EmailId emailId) {
+            return guardUndosByEmail.getOrDefault(emailId, head.undos.lastUndo());
+        }
+
+        @Override
         protected boolean isForwarded(StoredMessage message) {
             return forwardedIds.contains(message.id());
         }
@@ -447,10 +493,13 @@ public final class MailboxWriter extends StoredMailbox {
                     new UidRedirect(
                             message.uid(),
                             shard.getTimeMs(),
-                            message.id(), cutoverUndo, cutoverUndo,
+                            message.id(),
+                            cutoverUndo,
+                            cutoverUndo,
                             folder.name,
                             getVerbModseq(folder),
-                            state));
+                            state,
+                            isLegacy()));
         }
     }
 
@@ -459,7 +508,40 @@ public final class MailboxWriter extends StoredMailbox {
         @Override
         public @Nullable Message getMessage(MessageId messageId) {
             StoredMessage message = findMessage(messageId);
-            return message == null ? null : toMessage(message);
+            return message == null ? null : readMessage(message);
+        }
+
+        private Message readMessage(StoredMessage message) {
+            if (message.guard() != null) {
+                guardUndosByEmail.put(message.emailId(), message.guard().undo());
+            }
+            return toMessage(message);
+        }
+
+        @Override
+        public List<Message> listFamily(Message member) {
+            FamilyFinder finder = new FamilyFinder(MailboxWriter.this);
+            List<StoredMessage> family = member.guard() != null
+                    ? finder.listGuardedFamily(getStoredMessage(member.id().value()))
+                    : Objects.requireNonNull(findForwardedFamilies(finder).get(member.emailId()));
+            family.forEach(message -> cachedMessages.putIfAbsent(message.id(), message));
+            return family.stream().map(this::readMessage).toList();
+        }
+
+        /** The families of one verb share a search, because it can take a scan. */
+        private Map<EmailId, List<StoredMessage>> findForwardedFamilies(FamilyFinder finder) {
+            if (forwardedFamilies == null) {
+                forwardedFamilies = finder.findFamilies(forwardedIds.stream()
+                        .map(messageId -> getStoredMessage(messageId.value()))
+                        .filter(message -> message.guard() == null)
+                        .toList());
+            }
+            return forwardedFamilies;
+        }
+
+        @Override
+        public boolean hasMessage(EmailId emailId) {
+            return emails.get(emailId).usage().messageCount() > 0;
         }
 
         @Override

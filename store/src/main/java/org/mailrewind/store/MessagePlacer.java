@@ -1,8 +1,10 @@
 package org.mailrewind.store;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 
 /** Gives a changed message its UID and MODSEQ. Live verbs and cutovers differ only in where those come from. */
@@ -26,6 +28,9 @@ public abstract class MessagePlacer {
     /** Returns the number of the cutover that makes the change, or zero. */
     protected abstract long getCutoverNumber();
 
+    /** Returns the {@link StoredGuard#undo} of the family that includes {@code emailId}. */
+    protected abstract long getGuardUndo(EmailId emailId);
+
     /** Returns whether the verb names the message through a retired UID. */
     protected abstract boolean isForwarded(StoredMessage message);
 
@@ -35,14 +40,34 @@ public abstract class MessagePlacer {
     /** Returns the row of {@code message}, whose previous row is {@code before}. */
     public final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
         long folderId = getFolderId(message.folder());
+        StoredGuard guard = toStoredGuard(message);
         if (before == null) {
-            return relocate(StoredMessage.create(message, emails.get(message.emailId())), folderId, 0);
+            return relocate(StoredMessage.create(message, emails.get(message.emailId()), guard), folderId, 0);
         }
         if (before.folderId() != folderId) {
-            return relocate(before.withState(message, 0), folderId, retireUid(before, message));
+            return relocate(before.withState(message, guard, 0), folderId, retireUid(before, message));
         }
         return before.withState(
-                message, Flags.areEqual(before.flags(), message.flags()) ? before.modseq() : getModseq(folderId));
+                message,
+                guard,
+                Flags.areEqual(before.flags(), message.flags()) ? before.modseq() : getModseq(folderId));
+    }
+
+    private @Nullable StoredGuard toStoredGuard(Message message) {
+        Guard guard = message.guard();
+        return guard == null
+                ? null
+                : new StoredGuard(
+                        guard.isHomeDeleted() ? guard.deletedHomeId() : getFolderId(guard.home()),
+                        guard.hadSeenFlag(),
+                        guard.isFromForwarding(),
+                        guard.familyId(),
+                        getGuardUndo(guard.familyId() == 0 ? message.emailId() : new EmailId(guard.familyId())));
+    }
+
+    /** Returns {@link UidRedirect#isLegacy} for the redirects of this change. */
+    protected final boolean isLegacy() {
+        return !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
     }
 
     /** Lets the shard refuse to copy or move a message that a cutover removes, if a client can know its UID. */

@@ -2,6 +2,8 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MailboxId;
@@ -51,7 +53,7 @@ public final class MessageTable {
         }
         try (Cursor cursor = scanUids(Keys.MESSAGE, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
-                if (!visitor.test(StoredMessage.decode(folderId, readUid(cursor), cursor.getValue()))) {
+                if (!visitor.test(StoredMessage.decode(folderId, readSecondField(cursor), cursor.getValue()))) {
                     return false;
                 }
             }
@@ -67,7 +69,7 @@ public final class MessageTable {
         }
         try (Cursor cursor = scanUids(Keys.UID_REDIRECT, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
-                if (!visitor.test(UidRedirect.decode(readUid(cursor), cursor.getValue()))) {
+                if (!visitor.test(UidRedirect.decode(readSecondField(cursor), cursor.getValue()))) {
                     return false;
                 }
             }
@@ -77,6 +79,7 @@ public final class MessageTable {
 
     /** Replaces {@code before} with {@code after}. Either can be absent. */
     public void replace(@Nullable StoredMessage before, @Nullable StoredMessage after) {
+        updateFamilyIndex(before, after);
         boolean sameUid = before != null && after != null && hasSameUid(before, after);
         if (before != null && !sameUid) {
             rows.delete(STATE, getMessageKey(mailbox, before));
@@ -96,34 +99,76 @@ public final class MessageTable {
         }
     }
 
+    private void updateFamilyIndex(@Nullable StoredMessage before, @Nullable StoredMessage after) {
+        if (before != null && after != null && before.getFamilyId() == after.getFamilyId()) {
+            return;
+        }
+        if (before != null && before.getFamilyId() != 0) {
+            rows.delete(STATE, getFamilyMemberKey(before));
+        }
+        if (after != null && after.getFamilyId() != 0) {
+            rows.put(STATE, getFamilyMemberKey(after), Keys.EMPTY_VALUE);
+        }
+    }
+
+    private byte[] getFamilyMemberKey(StoredMessage message) {
+        return Keys.of(
+                mailbox, Keys.FAMILY_MEMBER, message.getFamilyId(), message.id().value());
+    }
+
+    /** Returns the ids of the messages whose guard has {@code familyId}, which is not zero, in ascending order. */
+    List<MessageId> listFamilyMessageIds(long familyId) {
+        List<MessageId> ids = new ArrayList<>();
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.FAMILY_MEMBER, familyId))) {
+            while (cursor.next()) {
+                ids.add(new MessageId(readSecondField(cursor)));
+            }
+        }
+        return ids;
+    }
+
+    /** Returns whether a Copy has named the message through a retired UID since the cutover {@code lastCutover}. */
+    public boolean hasForwardedCopy(MessageId id, long lastCutover) {
+        return readMarkCutover(Keys.FORWARDED_COPY, id) == lastCutover;
+    }
+
+    public void putForwardedCopy(MessageId id, long timeMs, long lastCutover) {
+        putMark(Keys.FORWARDED_COPY, id, timeMs, lastCutover);
+    }
+
     /** Returns whether the message last got \Deleted under the UID of {@code redirect}, and not in its new folder. */
     public boolean isMarkedDeleted(UidRedirect redirect) {
         if (redirect.state() != UidRedirect.State.MARKED_DELETED && redirect.state() != UidRedirect.State.UNKNOWN) {
             return false;
         }
-        byte[] value = rows.get(STATE, getLocalDeletionKey(redirect.messageId()));
-        if (value == null) {
-            return true;
-        }
-        Decoder in = new Decoder(value);
-        in.readVarint();
-        return in.readVarint() < redirect.cutover();
+        return readMarkCutover(Keys.LOCAL_DELETION, redirect.messageId()) < redirect.cutover();
     }
 
     /** Overrides the marks of the message's redirects up to {@code lastCutover}, which no index lists. */
     void putLocalDeletion(MessageId id, long timeMs, long lastCutover) {
-        rows.put(
-                STATE,
-                getLocalDeletionKey(id),
-                new Encoder().putVarint(timeMs).putVarint(lastCutover).build());
+        putMark(Keys.LOCAL_DELETION, id, timeMs, lastCutover);
     }
 
     void deleteLocalDeletion(MessageId id) {
-        rows.delete(STATE, getLocalDeletionKey(id));
+        rows.delete(STATE, Keys.of(mailbox, Keys.LOCAL_DELETION, id.value()));
     }
 
-    private byte[] getLocalDeletionKey(MessageId id) {
-        return Keys.of(mailbox, Keys.LOCAL_DELETION, id.value());
+    private void putMark(char tag, MessageId id, long timeMs, long lastCutover) {
+        rows.put(
+                STATE,
+                Keys.of(mailbox, tag, id.value()),
+                new Encoder().putVarint(timeMs).putVarint(lastCutover).build());
+    }
+
+    /** Returns the {@code lastCutover} of {@link #putMark}, or zero without a mark. */
+    private long readMarkCutover(char tag, MessageId id) {
+        byte[] value = rows.get(STATE, Keys.of(mailbox, tag, id.value()));
+        if (value == null) {
+            return 0;
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        return in.readVarint();
     }
 
     public void putRedirect(long folderId, UidRedirect redirect) {
@@ -143,7 +188,7 @@ public final class MessageTable {
                 STATE, Keys.of(mailbox, tag, folderId, firstUid), Keys.of(mailbox, tag, folderId, lastUid + 1));
     }
 
-    private static long readUid(Cursor cursor) {
+    private static long readSecondField(Cursor cursor) {
         Decoder key = Keys.decode(cursor.getKey());
         key.readOrdered();
         return key.readOrdered();

@@ -95,7 +95,9 @@ public final class OverlayRows implements Rows {
                 || tag == Keys.STAGED_RECORD
                 || tag == Keys.NOTICE
                 || tag == Keys.RETURN_FOLDER
-                || tag == Keys.TRACKED_ID;
+                || tag == Keys.FORWARDED_COPY
+                || tag == Keys.TRACKED_ID
+                || tag == Keys.FAMILY_MEMBER;
     }
 
     public static byte[] toOverlayKey(byte[] key) {

@@ -344,6 +344,11 @@ public final class ReleasedStage {
         }
 
         @Override
+        protected long getGuardUndo(EmailId emailId) {
+            return header.undo;
+        }
+
+        @Override
         protected boolean isForwarded(StoredMessage message) {
             return false;
         }
@@ -357,10 +362,13 @@ public final class ReleasedStage {
                     new UidRedirect(
                             message.uid(),
                             shard.getTimeMs(),
-                            message.id(), header.undo, header.undo,
+                            message.id(),
+                            header.undo,
+                            header.undo,
                             folder.name,
                             folder.modseq,
-                            state));
+                            state,
+                            isLegacy()));
         }
     }
 }

@@ -132,11 +132,11 @@ public final class RetentionSweep {
         return remainingRowCount > 0 && candidates.size() < MAX_CANDIDATE_COUNT;
     }
 
-    static Family getFamily(ByteString candidate) {
+    public static Family getFamily(ByteString candidate) {
         return FAMILIES.get(candidate.byteAt(0));
     }
 
-    static byte[] getKey(ByteString candidate) {
+    public static byte[] getKey(ByteString candidate) {
         return candidate.substring(1).toByteArray();
     }
 }

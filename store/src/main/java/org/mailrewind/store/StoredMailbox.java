@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -64,16 +65,16 @@ public sealed class StoredMailbox permits MailboxWriter {
     }
 
     /** Returns the {@linkplain AppliedUndos number} of the mailbox's last cutover, or zero. */
-public long getLastCutover() {
-return head.undos.lastCutover();
-}
+    public long getLastCutover() {
+        return head.undos.lastCutover();
+    }
 
-/** See {@link AppliedUndos#contains}. */
-public boolean hasAppliedUndo(long undo) {
-return head.undos.contains(undo);
-}
+    /** See {@link AppliedUndos#contains}. */
+    public boolean hasAppliedUndo(long undo) {
+        return head.undos.contains(undo);
+    }
 
-/** Returns whether a staged cutover has rows that are not yet folded or deleted. */
+    /** Returns whether a staged cutover has rows that are not yet folded or deleted. */
     public boolean hasOverlay() {
         return !ExpiryPolicy.isSettled(head);
     }
@@ -135,13 +136,26 @@ return head.undos.contains(undo);
     /** Like {@link #listMessages}, in constant memory. */
     public void forEachMessage(String folder, Consumer<Message> visitor) {
         messages.visit(folders.get(folder).id, 1, Folder.MAX_UID, message -> {
-            visitor.accept(message.toMessage(folder));
+            visitor.accept(toMessage(message));
             return true;
         });
     }
 
+    /** Returns every message of the emails, oldest first. It can take one scan of the mailbox. */
+    public List<Message> findMessagesOfEmails(Set<EmailId> emailIds) {
+        return new EmailMessageSearch(this, emailIds)
+                .findMessages(List.of(), Long.MAX_VALUE).stream()
+                        .map(this::toMessage)
+                        .toList();
+    }
+
+    /** Returns the ids of the messages whose guard has {@code familyId}, which is not zero, in ascending order. */
+    public List<MessageId> listFamilyMessageIds(long familyId) {
+        return messages.listFamilyMessageIds(familyId);
+    }
+
     public Message toMessage(StoredMessage message) {
-        return message.toMessage(folders.get(message.folderId()).name);
+        return message.toMessage(folders);
     }
 
     public boolean isDiscarded(EmailId emailId) {

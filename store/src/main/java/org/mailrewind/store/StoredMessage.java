@@ -1,6 +1,7 @@
 package org.mailrewind.store;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
@@ -30,12 +31,14 @@ public record StoredMessage(
         int headerSizeBytes,
         long internalDateMs,
         int zoneMinutes,
-        Arrival arrival) {
-    /** A bit in the byte of the shown level. */
+        Arrival arrival,
+        @Nullable StoredGuard guard) {
+    // Bits in the byte of the shown level.
+    private static final int HAS_GUARD = 0x20;
     private static final int HAS_ZONE = 0x40;
 
     /** Returns a message that has not been shown, and has no UID yet. */
-    public static StoredMessage create(Message message, StoredEmail email) {
+    public static StoredMessage create(Message message, StoredEmail email, @Nullable StoredGuard guard) {
         return new StoredMessage(
                 0,
                 0,
@@ -51,11 +54,24 @@ public record StoredMessage(
                 email.headerSizeBytes(),
                 email.internalDateMs(),
                 email.zoneMinutes(),
-                Arrival.UNKNOWN);
+                Arrival.UNKNOWN,
+                guard);
     }
 
-    public Message toMessage(String folder) {
-        return new Message(id, emailId, folder, flags, seen, handling);
+    Message toMessage(FolderTable folders) {
+        return new Message(
+                id,
+                emailId,
+                folders.get(folderId).name,
+                flags,
+                seen,
+                handling,
+                guard == null ? null : guard.toGuard(folders));
+    }
+
+    /** Returns the key under which the family index lists this message, or zero if it does not. */
+    public long getFamilyId() {
+        return guard == null ? 0 : guard.familyId();
     }
 
     /** Returns whether a client may know the UID, which a cutover must then forward. */
@@ -63,7 +79,7 @@ public record StoredMessage(
         return seen || shown != ShownLevel.SHOWN_LEVEL_NONE;
     }
 
-    StoredMessage withState(Message message, long newModseq) {
+    StoredMessage withState(Message message, @Nullable StoredGuard newGuard, long newModseq) {
         return new StoredMessage(
                 folderId,
                 uid,
@@ -79,7 +95,8 @@ public record StoredMessage(
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                newGuard);
     }
 
     public StoredMessage withLocation(
@@ -99,7 +116,8 @@ public record StoredMessage(
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                newArrival);
+                newArrival,
+                guard);
     }
 
     public StoredMessage withShown(ShownLevel level) {
@@ -118,7 +136,8 @@ public record StoredMessage(
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                guard);
     }
 
     static StoredMessage decode(long folderId, long uid, byte[] value) {
@@ -136,7 +155,7 @@ public record StoredMessage(
         }
         long modseq = in.readVarint();
         int bits = in.readByte();
-        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~HAS_ZONE));
+        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~(HAS_GUARD | HAS_ZONE)));
         boolean seen = in.readBoolean();
         long handling = in.readVarint();
         long forwardedSinceCutover = in.readVarint();
@@ -144,6 +163,7 @@ public record StoredMessage(
         int headerSizeBytes = in.readInt();
         long internalDateMs = in.readSigned();
         int zoneMinutes = (bits & HAS_ZONE) != 0 ? (int) in.readSigned() : 0;
+        StoredGuard guard = (bits & HAS_GUARD) != 0 ? StoredGuard.decode(in, folderId) : null;
         Arrival arrival = in.hasRemaining()
                 ? new Arrival(id.getPosition() + in.readSigned(), internalDateMs + in.readSigned())
                 : Arrival.UNKNOWN;
@@ -162,7 +182,8 @@ public record StoredMessage(
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                guard);
     }
 
     byte[] encode() {
@@ -174,7 +195,7 @@ public record StoredMessage(
                 .putVarint(flags.getKeywordsCount());
         flags.getKeywordsList().forEach(out::putString);
         out.putVarint(modseq)
-                .putByte(shown.getNumber() | (zoneMinutes != 0 ? HAS_ZONE : 0))
+                .putByte(shown.getNumber() | (guard != null ? HAS_GUARD : 0) | (zoneMinutes != 0 ? HAS_ZONE : 0))
                 .putBoolean(seen)
                 .putVarint(handling)
                 .putVarint(forwardedSinceCutover)
@@ -183,6 +204,9 @@ public record StoredMessage(
                 .putSigned(internalDateMs);
         if (zoneMinutes != 0) {
             out.putSigned(zoneMinutes);
+        }
+        if (guard != null) {
+            guard.encode(out, folderId);
         }
         if (arrival.isKnown()) {
             // Both differences are zero, and take a byte each, for a message that is still where it was delivered.

@@ -34,11 +34,11 @@ public final class TrackedIdTable {
             long hash, long position, long timeMs, long expiryStartMs, long undo, long cutover, long trackingPosition) {
         public boolean isCorrection() {
             return undo != 0;
-}
+        }
 
-public TrackedId withCutover(long number) {
-return new TrackedId(hash, position, timeMs, expiryStartMs, undo, number, trackingPosition);
-}
+        public TrackedId withCutover(long number) {
+            return new TrackedId(hash, position, timeMs, expiryStartMs, undo, number, trackingPosition);
+        }
     }
 
     private final Rows rows;
@@ -100,9 +100,9 @@ return new TrackedId(hash, position, timeMs, expiryStartMs, undo, number, tracki
             value.putVarint(row.timeMs()).putVarint(row.undo()).putVarint(row.trackingPosition());
         }
         if (row.cutover() != row.undo()) {
-value.putVarint(row.cutover());
-}
-rows.put(STATE, getKey(row.hash(), row.position()), value.build());
+            value.putVarint(row.cutover());
+        }
+        rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
 
     private static TrackedId decodeRow(Cursor cursor) {
@@ -112,13 +112,20 @@ rows.put(STATE, getKey(row.hash(), row.position()), value.build());
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
         if (!value.hasRemaining()) {
-return new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, 0, position);
-}
-long timeMs = value.readVarint();
-long undo = value.readVarint();
-long trackingPosition = value.readVarint();
-return new TrackedId(hash, position, timeMs, expiryStartMs, undo, value.hasRemaining() ? value.readVarint() : undo, trackingPosition);
-}
+            return new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, 0, position);
+        }
+        long timeMs = value.readVarint();
+        long undo = value.readVarint();
+        long trackingPosition = value.readVarint();
+        return new TrackedId(
+                hash,
+                position,
+                timeMs,
+                expiryStartMs,
+                undo,
+                value.hasRemaining() ? value.readVarint() : undo,
+                trackingPosition);
+    }
 
     /** Later positions come first. */
     private byte[] getKey(long idHash, long position) {

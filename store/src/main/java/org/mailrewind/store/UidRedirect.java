@@ -11,9 +11,18 @@ import org.mailrewind.store.kv.Encoder;
  * @param folder the folder's name at the cutover, which may have removed it
  * @param modseq the folder's MODSEQ after the cutover
  * @param state always {@code UNKNOWN} below the feature level {@code RELEASE_0_3}
+ * @param isLegacy the cutover ran below {@code RELEASE_0_4}, so it wrote no guards, and its number is {@code undo}
  */
 public record UidRedirect(
-        long uid, long timeMs, MessageId messageId, long undo, long cutover, String folder, long modseq, State state) {
+        long uid,
+        long timeMs,
+        MessageId messageId,
+        long undo,
+        long cutover,
+        String folder,
+        long modseq,
+        State state,
+        boolean isLegacy) {
     /** Stored by ordinal, and {@code UNKNOWN} as an absent byte. */
     public enum State {
         /** Moved, with or without \Deleted. */
@@ -26,7 +35,7 @@ public record UidRedirect(
     }
 
     UidRedirect withState(State newState) {
-        return new UidRedirect(uid, timeMs, messageId, undo, cutover, folder, modseq, newState);
+        return new UidRedirect(uid, timeMs, messageId, undo, cutover, folder, modseq, newState, isLegacy);
     }
 
     /** Forwarding ends when a verb that was not forwarded moves the message. */
@@ -38,13 +47,15 @@ public record UidRedirect(
     static UidRedirect decode(long uid, byte[] value) {
         Decoder in = new Decoder(value);
         long timeMs = in.readVarint();
-MessageId messageId = new MessageId(in.readVarint());
-long undo = in.readVarint();
-String folder = in.readString();
-long modseq = in.readVarint();
-State state = in.hasRemaining() ? State.values()[in.readByte()] : State.UNKNOWN;
-return new UidRedirect(uid, timeMs, messageId, undo, in.hasRemaining() ? in.readVarint() : undo, folder, modseq, state);
-}
+        MessageId messageId = new MessageId(in.readVarint());
+        long undo = in.readVarint();
+        String folder = in.readString();
+        long modseq = in.readVarint();
+        State state = in.hasRemaining() ? State.values()[in.readByte()] : State.UNKNOWN;
+        boolean isLegacy = !in.hasRemaining();
+        return new UidRedirect(
+                uid, timeMs, messageId, undo, isLegacy ? undo : in.readVarint(), folder, modseq, state, isLegacy);
+    }
 
     @SuppressWarnings("EnumOrdinal")
     byte[] encode() {
@@ -54,9 +65,9 @@ return new UidRedirect(uid, timeMs, messageId, undo, in.hasRemaining() ? in.read
                 .putVarint(undo)
                 .putString(folder)
                 .putVarint(modseq);
-        if (state != State.UNKNOWN || cutover != undo) {
-out.putByte(state.ordinal());
-}
-return (cutover == undo ? out : out.putVarint(cutover)).build();
+        if (state != State.UNKNOWN || !isLegacy) {
+            out.putByte(state.ordinal());
+        }
+        return (isLegacy ? out : out.putVarint(cutover)).build();
     }
 }

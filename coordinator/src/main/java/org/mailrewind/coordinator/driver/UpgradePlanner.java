@@ -18,6 +18,7 @@ import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
 
@@ -101,7 +102,8 @@ final class UpgradePlanner {
 
     /** Returns the retryable refusal of a command that must wait for the end of the upgrade. It is not logged. */
     static Optional<Failure> findRefusal(CoordinatorState state, Command command) {
-        if (!command.hasOpenUndo()
+        boolean isCommit = command.getChangeUndo().getAction() == UndoAction.UNDO_ACTION_COMMIT;
+        if ((!command.hasOpenUndo() && !isCommit)
                 || Topologies.getFeatureLevel(state.getTopology()) == FeatureLevel.LATEST
                 || state.getStoredResultsList().stream()
                         .anyMatch(result -> result.getIdempotencyKey().equals(command.getIdempotencyKey()))) {
@@ -109,7 +111,7 @@ final class UpgradePlanner {
         }
         return Optional.of(Failure.newBuilder()
                 .setCode(FailureCode.FAILURE_CODE_OVERLOADED)
-                .setMessage(FeatureLevel.describeUpgradeRefusal("undo"))
+                .setMessage(FeatureLevel.describeUpgradeRefusal(isCommit ? "commit" : "undo"))
                 .build());
     }
 }

@@ -245,7 +245,13 @@ public final class Commands {
             case STEP_ENDED -> undos.endStep(command.getStepEnded());
             case DESCRIBE_NODE -> nodes.describe(command.getDescribeNode());
             case UPDATE_PLACEMENT -> nodes.updatePlacement(command.getUpdatePlacement());
-            case RAISE_FEATURE_LEVEL -> nodes.raiseFeatureLevel(command.getRaiseFeatureLevel());
+            case RAISE_FEATURE_LEVEL -> {
+                boolean hadPresentRules = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4);
+                nodes.raiseFeatureLevel(command.getRaiseFeatureLevel());
+                if (!hadPresentRules && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4)) {
+                    undos.invalidateReplay();
+                }
+            }
             case KIND_NOT_SET ->
                 throw Refusals.createInvalidArgument(
                         "the coordinator does not know this command; upgrade every storage node");

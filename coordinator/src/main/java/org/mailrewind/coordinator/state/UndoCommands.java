@@ -182,11 +182,18 @@ final class UndoCommands {
         }
     }
 
-    /** Returns whether the undo awaits its commit with a replay that began before the rise to feature level 3. */
+    /** Returns whether the undo awaits its commit with a replay that began before the rise to feature level 3 or 4. */
     private boolean hasOutdatedReplay(UndoOrBuilder undo) {
         return undo.getState() == UndoState.UNDO_STATE_REPLAYED
                 && undo.getReplaySequence() == 0
                 && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3);
+    }
+
+    /** Makes the open undo need another replay, unless its commit has begun. */
+    void invalidateReplay() {
+        States.findLatestUndo(state)
+                .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
+                .ifPresent(undo -> store(undo.toBuilder().clearReplaySequence()));
     }
 
     /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */

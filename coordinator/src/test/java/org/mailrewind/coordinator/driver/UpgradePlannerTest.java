@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.NodeDescription;
@@ -23,6 +24,7 @@ import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.StoredResult;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.model.FeatureLevel;
@@ -180,6 +182,18 @@ class UpgradePlannerTest {
 
         runSteps();
         assertThat(UpgradePlanner.findRefusal(state, OPEN_UNDO)).isEmpty();
+    }
+
+    @Test
+    void commitIsRefusedUntilTheRise() {
+        Command commit = Command.newBuilder()
+                .setChangeUndo(ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_COMMIT))
+                .build();
+        assertThat(UpgradePlanner.findRefusal(state, commit).orElseThrow().getMessage())
+                .contains("no commit can start");
+
+        runSteps();
+        assertThat(UpgradePlanner.findRefusal(state, commit)).isEmpty();
     }
 
     private Optional<Command.Builder> planStep() {

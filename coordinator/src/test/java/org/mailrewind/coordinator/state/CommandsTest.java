@@ -501,6 +501,25 @@ class CommandsTest {
     }
 
     @Test
+    void replayAtLevel3MustBeRepeatedAfterTheRise() {
+        state = state.toBuilder()
+                .setTopology(state.getTopology().toBuilder()
+                        .setFeatureLevel(FeatureLevel.RELEASE_0_3.getNumber())
+                        .setRequiredPeerLevel(FeatureLevel.RELEASE_0_4.getNumber()))
+                .build();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+
+        submit(Command.newBuilder().setRaiseFeatureLevel(state.getTopology().getEpoch()));
+        assertThat(getRefusal(createCommit(0))).contains("run `undo replay`");
+
+        submit(createChange(UNDO_ACTION_REPLAY));
+        endAllSteps();
+        submit(createCommit(0));
+        assertThat(getStateName()).isEqualTo("committing");
+    }
+
+    @Test
     void runRepeatsAReplayFromBeforeTheUpgradeByItself() {
         submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
         endStep();

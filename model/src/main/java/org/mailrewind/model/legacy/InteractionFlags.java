@@ -46,6 +46,11 @@ public final class InteractionFlags {
         return hasAny(message, lastUndo, COPIED);
     }
 
+    /** Returns whether a client has opened the message since that cutover, or had when the cutover moved it. */
+    public static boolean isOpened(Message message, long lastUndo) {
+        return hasAny(message, lastUndo, OPENED | OPENED_WITH_RETIRED_UID);
+    }
+
     static boolean hasAny(Message message, long lastUndo, long flags) {
         return (getUnexpired(message.interactionFlags(), lastUndo) & flags) != 0;
     }

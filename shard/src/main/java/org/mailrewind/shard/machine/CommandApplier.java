@@ -23,6 +23,7 @@ import org.mailrewind.raft.HaltException;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
@@ -30,6 +31,7 @@ import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.legacy.GuardAdoption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,9 +86,7 @@ final class CommandApplier {
             case START_PURGE -> new ControlCommands(shard).startPurge(command.getStartPurge());
             case FINISH_PURGE -> new ControlCommands(shard).finishPurge(command.getFinishPurge());
             case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
-            case RECLAIM ->
-                new Reclaimer(shard, command.getReclaim().getWindowMs())
-                        .reclaim(command.getReclaim().getCandidatesList());
+            case RECLAIM -> reclaimRows(command.getReclaim());
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
@@ -98,6 +98,11 @@ final class CommandApplier {
             }
             case DIGEST_RANGE, KIND_NOT_SET -> true;
         };
+    }
+
+    private int reclaimRows(Reclaim command) {
+        GuardAdoption.adoptSweptGroups(shard, command.getCandidatesList());
+        return new Reclaimer(shard, command.getWindowMs()).reclaim(command.getCandidatesList());
     }
 
     private boolean advanceHorizon(AdvanceHorizon command) {

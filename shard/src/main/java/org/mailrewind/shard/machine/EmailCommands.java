@@ -17,11 +17,11 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.RepeatHeader;
@@ -34,15 +34,18 @@ import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.FolderTest;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
+import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.legacy.GuardAdoption;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {
@@ -142,7 +145,7 @@ public final class EmailCommands {
             return;
         }
         long messageCount = verdict.getTargetsList().stream()
-                .map(target -> UndoRules.resolveFolder(
+                .map(target -> Deliveries.resolveFolder(
                         target, verdict, name -> mailbox.getFolders().find(name) != null))
                 .distinct()
                 .count();
@@ -245,6 +248,8 @@ public final class EmailCommands {
         }
         Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
         List<Selected> source = findSource(request.getContent(), summary);
+        // An AdoptGuards verb takes a position, so it must precede the choice of the email's id.
+        GuardAdoption.adoptSelection(mailbox, source);
         EmailId emailId = mailbox.getNextEmailId();
         long internalDateMs = request.hasInternalDateMs() ? request.getInternalDateMs() : shard.getTimeMs();
         int zoneMinutes = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3) ? request.getZoneMinutes() : 0;
@@ -256,6 +261,12 @@ public final class EmailCommands {
         }
         Append.Builder append =
                 Append.newBuilder().setFolder(folder.getName()).setFlags(Flags.add(Flags.NONE, request.getFlags()));
+        // Only a mailbox that has had a cutover can have guards.
+        if (source.isEmpty() && !log.isLegacy() && mailbox.getLastCutover() != 0) {
+            StoredMessage equalMessage = new FamilyFinder(mailbox).findGuardedEqual(emailId);
+            append.setEqualMessageId(
+                    equalMessage == null ? 0 : equalMessage.id().value());
+        }
         Verb.Builder verb = Verb.newBuilder().setAppend(append);
         long importedUid = Integer.toUnsignedLong(request.getImportOptions().getUid());
         if (importedUid == 0) {
@@ -266,7 +277,7 @@ public final class EmailCommands {
         return Objects.requireNonNull(mailbox.findMessage(MessageId.of(emailId.value(), 0)));
     }
 
-    /** Rule 5: a client without COPY moves a message by appending it. */
+    /** A client without COPY moves a message by appending it. */
     private List<Selected> findSource(EmailContent content, EmailSummary summary) {
         long messageIdHash = summary.getMessageIdHash();
         MessageId id = messageIdHash == 0 ? null : mailbox.getEmails().findSoleMessage(messageIdHash);
@@ -315,7 +326,7 @@ public final class EmailCommands {
 
     private Verdict limitFolderCreation(Verdict verdict) {
         return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
-                ? UndoRules.limitFolderCreation(
+                ? Deliveries.limitFolderCreation(
                         verdict,
                         mailbox.getFolders().getCount(),
                         name -> mailbox.getFolders().find(name) != null)

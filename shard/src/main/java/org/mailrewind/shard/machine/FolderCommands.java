@@ -132,7 +132,8 @@ final class FolderCommands {
                 log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
         DeleteFolder.Builder delete =
                 DeleteFolder.newBuilder().setName(folder.getName()).setPartial(page.resumeUid() != 0);
-        new ReturnFolders(log).applyRemoval(Verb.newBuilder().setDeleteFolder(delete), page.messages());
+        delete.setFolderId(log.isLegacy() ? 0 : folder.getId());
+        log.applyRemoval(Verb.newBuilder().setDeleteFolder(delete), page.messages());
         return MailboxResponse.newBuilder()
                 .setResumeUid((int) page.resumeUid())
                 .setFolderId(log.isAtLevel3() && delete.getPartial() ? folder.getId() : 0)

@@ -2,6 +2,7 @@ package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,10 +23,11 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.FollowUp;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
@@ -36,8 +38,10 @@ import org.mailrewind.store.FollowUpTable;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.NoticeRecords;
 import org.mailrewind.store.PendingTask;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredGuard;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidRedirect;
@@ -59,30 +63,40 @@ public final class FollowUps {
 
     private FollowUps() {}
 
-    /** @param verb the recorded verb, whose messages correspond to {@code selection} by index */
-    static void reportSkipped(ShardWriter shard, MailboxWriter mailbox, Verb verb, List<Selected> selection) {
-        Set<Long> undos = new TreeSet<>();
-        for (int index = 0; index < selection.size(); index++) {
-            UidRedirect redirect = selection.get(index).redirect();
-            if (redirect != null && verb.getMessages(index).getSkipped()) {
-                Message kept = Objects.requireNonNull(mailbox.getMessage(redirect.messageId()));
-                mailbox.getFollowUps(redirect.undo()).addRecord(Diffs.describeSkipped(verb, kept), shard.getTimeMs());
-                undos.add(redirect.undo());
+    /**
+     * Lists the messages that the verb of {@code record} skipped, and those that returned to their homes.
+     *
+     * @param selection corresponds to the verb's messages by index
+     */
+    static void reportOverridden(
+            ShardWriter shard, MailboxWriter mailbox, HistoryRecord record, List<Selected> selection) {
+        Map<MessageId, Long> undosByMessage = new LinkedHashMap<>();
+        for (MessageImages images : record.getImagesList()) {
+            if (images.getReturned()) {
+                MessageId id = new MessageId(images.getMessageId());
+                StoredGuard guard =
+                        Objects.requireNonNull(mailbox.findMessage(id)).guard();
+                undosByMessage.put(id, guard != null ? guard.undo() : mailbox.head.undos.lastUndo());
             }
         }
-        fileShortNotices(shard, mailbox, undos);
+        for (int index = 0; index < selection.size(); index++) {
+            UidRedirect redirect = selection.get(index).redirect();
+            if (redirect != null
+                    && (record.getVerb().getMessages(index).getSkipped()
+                            || undosByMessage.containsKey(redirect.messageId()))) {
+                undosByMessage.put(redirect.messageId(), redirect.undo());
+            }
+        }
+        reportKept(shard, mailbox, record.getVerb(), undosByMessage);
     }
 
-    /** Lists the messages that went to their return folders instead of being removed by {@code removal}. */
-    static void reportReturned(
-            ShardWriter shard, MailboxWriter mailbox, Verb removal, Map<MessageId, PendingReturn> returned) {
-        Set<Long> undos = new TreeSet<>();
-        returned.forEach((id, row) -> {
+    /** Lists each message that was kept in spite of {@code verb}, in the notice of its undo. */
+    static void reportKept(ShardWriter shard, MailboxWriter mailbox, Verb verb, Map<MessageId, Long> undosByMessage) {
+        undosByMessage.forEach((id, undo) -> {
             Message kept = Objects.requireNonNull(mailbox.getMessage(id));
-            mailbox.getFollowUps(row.getUndo()).addRecord(Diffs.describeSkipped(removal, kept), shard.getTimeMs());
-            undos.add(row.getUndo());
+            mailbox.getFollowUps(undo).addRecord(Diffs.describeSkipped(verb, kept), shard.getTimeMs());
         });
-        fileShortNotices(shard, mailbox, undos);
+        fileShortNotices(shard, mailbox, new TreeSet<>(undosByMessage.values()));
     }
 
     /** Lists each message whose retired UID a write has spanned, unless its undo's notice lists it already. */

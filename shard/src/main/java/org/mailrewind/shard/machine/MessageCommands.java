@@ -18,7 +18,6 @@ import org.mailrewind.client.proto.StoredFlags;
 import org.mailrewind.client.proto.TransferMessages;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.InteractionFlags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.Copy;
@@ -36,6 +35,7 @@ import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
 import org.mailrewind.store.UidRedirect;
@@ -104,7 +104,10 @@ final class MessageCommands {
                     .setOperation(request.getOperation())
                     .setFlags(request.getFlags())
                     .setSplit(split);
-            applySetFlags(request, setFlags, guardsDeletion ? new ReturnFolders(log).guardDeletedFlag(named) : named);
+            applySetFlags(
+                    request,
+                    setFlags,
+                    guardsDeletion && log.isLegacy() ? log.createLegacyRules().guardDeletedFlag(named) : named);
         }
         for (Selected selected : named) {
             StoredMessage message = findAfterVerb(selected);
@@ -156,8 +159,7 @@ final class MessageCommands {
                 || (mailbox.getMessages().isMarkedDeleted(redirect) && Flags.hasAny(message.flags(), Flags.DELETED))) {
             return true;
         }
-        boolean isCopied = copiedUids.contains(redirect.uid())
-                || InteractionFlags.isCopied(mailbox.toMessage(message), mailbox.getLastCutover());
+        boolean isCopied = copiedUids.contains(redirect.uid()) || log.hasForwardedCopy(message);
         return isCopied && mailbox.getEmails().get(message.emailId()).usage().messageCount() > 1;
     }
 
@@ -305,7 +307,9 @@ final class MessageCommands {
         if (!page.messages().isEmpty()) {
             log.apply(
                     Verb.newBuilder().setMove(Move.newBuilder().setDestination(destination.getName())),
-                    new ReturnFolders(log).guardMove(page.messages(), destination.getName()));
+                    log.isLegacy()
+                            ? log.createLegacyRules().guardMove(page.messages(), destination.getName())
+                            : page.messages());
         }
         for (Selected selected : page.messages()) {
             StoredMessage moved = findAfterVerb(selected);
@@ -319,8 +323,7 @@ final class MessageCommands {
     MailboxResponse expunge(ExpungeMessages request) {
         Page page = Selector.selectDeleted(
                 log, request.getSelection(), Integer.toUnsignedLong(request.getFirstUid()), truncationUid);
-        new ReturnFolders(log)
-                .applyRemoval(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
+        log.applyRemoval(Verb.newBuilder().setExpunge(Expunge.getDefaultInstance()), page.messages());
         return startResponse(page).build();
     }
 
@@ -328,8 +331,7 @@ final class MessageCommands {
     int purge(PurgeMessages command) {
         Page page = Selector.selectPresent(
                 mailbox, command.getFolderId(), UidSet.fromProto(command.getUids()), KeywordLimit.NONE);
-        return new ReturnFolders(log)
-                .applyRemoval(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
+        return log.applyRemoval(Verb.newBuilder().setPurge(Purge.getDefaultInstance()), page.messages());
     }
 
     /** Returns null for a follow-up notice that the verb both named and, by skipping another message, replaced. */

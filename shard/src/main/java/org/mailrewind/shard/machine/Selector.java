@@ -24,6 +24,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;

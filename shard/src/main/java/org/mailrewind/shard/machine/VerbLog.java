@@ -6,21 +6,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.PendingReturns;
-import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
-import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.legacy.ReturnFolders;
 import org.mailrewind.store.MailboxWriter;
-import org.mailrewind.store.ReturnFolderTable;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.legacy.GuardAdoption;
 
 /** Logs the verbs of one command in one mailbox, with their origin. */
 record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddress, long operationId) {
@@ -37,90 +35,85 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
         return mailbox.applyVerb(startRecord(verb), Set.of());
     }
 
-    /** Applies a verb to selected messages, and tells the user of the forwarded ones that rule 6 skipped. */
+    /** Applies a verb to selected messages, and tells the user of those that it skipped or that returned. */
     HistoryRecord apply(Verb.Builder verb, List<Selected> selection) {
-        return apply(verb, selection, Map.of());
+        if (isLegacy()) {
+            return createLegacyRules().applyVerb(verb, selection);
+        }
+        GuardAdoption.adoptSelection(mailbox, selection);
+        for (Selected selected : selection) {
+            NamedMessage named = mailbox.nameMessage(mailbox.refreshMessage(selected.message()));
+            verb.addMessages(
+                    selected.redirect() == null
+                            ? named
+                            : named.toBuilder()
+                                    .setObservedFolder(selected.observedFolder())
+                                    .setForwarded(true)
+                                    .setSkipped(selected.skipsDeletion())
+                                    .build());
+        }
+        if (verb.hasCopy() && !DisposalFolders.contains(verb.getCopy().getDestination())) {
+            selection.forEach(this::recordCopy);
+        }
+        return logVerb(verb, selection);
     }
 
-    /** @param groupFieldsById the fields of each named message that describe its group, for a removal */
-    HistoryRecord apply(Verb.Builder verb, List<Selected> selection, Map<MessageId, NamedMessage> groupFieldsById) {
-        boolean hasPendingReturns = false;
+    /** Applies an Expunge, Purge or DeleteFolder, and returns the number of messages that it removed. */
+    int applyRemoval(Verb.Builder removal, List<Selected> selection) {
+        if (isLegacy()) {
+            Map<MessageId, Long> undosByMessage = new TreeMap<>();
+            createLegacyRules()
+                    .applyRemoval(removal, selection)
+                    .forEach((id, entry) -> undosByMessage.put(id, entry.getUndo()));
+            FollowUps.reportKept(shard, mailbox, removal.build(), undosByMessage);
+            return selection.size() - undosByMessage.size();
+        }
+        if (selection.isEmpty() && !removal.hasDeleteFolder()) {
+            return 0;
+        }
+        int removedCount = 0;
+        for (MessageImages images : apply(removal, selection).getImagesList()) {
+            removedCount += images.hasAfter() || images.getUnchanged() ? 0 : 1;
+        }
+        return removedCount;
+    }
+
+    /** Returns whether the rules of releases 0.1.0 to 0.3.0 apply. */
+    boolean isLegacy() {
+        return !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+    }
+
+    ReturnFolders createLegacyRules() {
+        return new ReturnFolders(mailbox, this::logVerb);
+    }
+
+    /** Returns whether {@code message} was copied through a retired UID since the last cutover, other than to a disposal folder. */
+    boolean hasForwardedCopy(StoredMessage message) {
+        return mailbox.getMessages().hasForwardedCopy(message.id(), mailbox.getLastCutover())
+                || createLegacyRules().isCopied(message);
+    }
+
+    private void recordCopy(Selected source) {
+        if (source.redirect() != null
+                && !source.observedFolder()
+                        .equals(mailbox.toMessage(source.message()).folder())) {
+            mailbox.getMessages().putForwardedCopy(source.message().id(), shard.getTimeMs(), mailbox.getLastCutover());
+        }
+    }
+
+    /** @param verb has a named message for each of {@code selection} */
+    private HistoryRecord logVerb(Verb.Builder verb, List<Selected> selection) {
         Set<MessageId> forwardedIds = new HashSet<>();
-        Set<MessageId> selectedIds = selection.stream().anyMatch(selected -> selected.redirect() != null)
-                ? ReturnFolders.collectIds(selection)
-                : Set.of();
         for (Selected selected : selection) {
-            NamedMessage named = mailbox.nameMessage(selected.message());
             if (selected.redirect() != null) {
                 forwardedIds.add(selected.message().id());
-                named = named.toBuilder()
-                        .setObservedFolder(selected.observedFolder())
-                        .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
-                        .setUnderVersion3(isAtLevel3())
-                        .setInObservedFolder(
-                                isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
-                        .setSkipped(selected.skipsDeletion())
-                        .build();
             }
-            if (verb.getSetFlags().getBodyFetched() && isAtLevel3()) {
-                named = named.toBuilder()
-                        .setUnderVersion3(true)
-                        .setHasRetiredUid(selected.message().forwardedSinceCutover() != 0)
-                        .build();
-            }
-            PendingReturn entry = findPendingReturn(selected.message().id());
-            if (entry != null && named.getForwarded() && isFlagOrMoveDeletion(verb)) {
-                named = named.toBuilder()
-                        .mergeFrom(new ReturnFolders(this)
-                                .describeGroup(selected.message().id(), entry, selectedIds))
-                        .build();
-            }
-            if (entry == null && named.getUnderVersion3() && (verb.hasMove() || verb.hasCopy())) {
-                // A forwarded transfer can give the message a return folder, on this timeline or on a later one.
-                entry = PendingReturn.newBuilder()
-                        .setEmailId(named.getEmailId())
-                        .setGroupId(named.getEmailId())
-                        .build();
-            }
-            if (entry != null) {
-                hasPendingReturns = true;
-                named = named.toBuilder()
-                        .setPendingReturn(entry)
-                        .mergeFrom(groupFieldsById.getOrDefault(
-                                selected.message().id(), NamedMessage.getDefaultInstance()))
-                        .addAllGroupMessages(
-                                verb.getSetFlags().getBodyFetched()
-                                        ? new ReturnFolders(this)
-                                                .listOtherMessages(
-                                                        entry,
-                                                        selected.message().id())
-                                        : List.of())
-                        .build();
-            }
-            verb.addMessages(named);
-        }
-        if (hasPendingReturns) {
-            PendingReturns pendingReturns = new PendingReturns();
-            pendingReturns.applyVerb(
-                    mailbox.getNextEmailId().value(), verb.build(), mailbox::getMessage, mailbox.getLastCutover());
-            new TreeMap<>(pendingReturns.getEntries()).forEach(new ReturnFolderTable(mailbox)::putRow);
         }
         HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
-        if (!forwardedIds.isEmpty()) {
-            FollowUps.reportSkipped(shard, mailbox, record.getVerb(), selection);
+        if (mailbox.getLastCutover() != 0) {
+            FollowUps.reportOverridden(shard, mailbox, record, selection);
         }
         return record;
-    }
-
-    private static boolean isFlagOrMoveDeletion(Verb.Builder verb) {
-        return verb.hasMove()
-                ? DisposalFolders.contains(verb.getMove().getDestination(), RulesVersion.V3)
-                : verb.hasSetFlags() && UndoRules.addsAny(verb.getSetFlags(), Flags.DELETED);
-    }
-
-    @Nullable
-    PendingReturn findPendingReturn(MessageId id) {
-        return mailbox.getLastCutover() != 0 && isAtLevel3() ? new ReturnFolderTable(mailbox).findRow(id) : null;
     }
 
     private HistoryRecord.Builder startRecord(Verb.Builder verb) {

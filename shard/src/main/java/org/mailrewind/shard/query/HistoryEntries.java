@@ -90,6 +90,7 @@ final class HistoryEntries {
             case FOLLOW_UP ->
                 "notice for undo " + Diffs.formatUndoId(verb.getFollowUp().getUndo());
             case DELETE_MAILBOX -> "the mailbox and all its messages";
+            case ADOPT_GUARDS -> "protection from an undo of an earlier release";
             case ACTION_NOT_SET -> "";
         };
     }

@@ -5,21 +5,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.PendingReturns;
-import org.mailrewind.model.proto.PendingReturn;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Purge;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.LiveVerbs;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.proto.PurgeMessages;
+import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.Folder;
-import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
@@ -82,42 +85,41 @@ public final class PurgeQuery {
         return new PurgePage(commands, nextPage);
     }
 
-    /** Restricts {@code isInBounds} to the messages that {@code ReturnFolders.applyRemoval} does not return. */
+    /** Restricts {@code isInBounds} to the messages that do not return to their homes. */
     private static Predicate<StoredMessage> excludeReturning(
             StoredMailbox mailbox, Folder folder, Predicate<StoredMessage> isInBounds, MailboxScan scan) {
-        ReturnFolderTable table = new ReturnFolderTable(mailbox);
-        Map<Long, List<StoredMessage>> messagesByGroup = new HashMap<>();
-        Predicate<StoredMessage> isSelected =
-                message -> message.folderId() == folder.getId() && isInBounds.test(message);
-        Predicate<StoredMessage> mayReturn = isSelected.and(message -> {
-            PendingReturn row = table.findRow(message.id());
-            return row != null && PendingReturns.overridesRemoval(row, folder.getName());
+        Map<MessageId, Boolean> returnsById = new HashMap<>();
+        return isInBounds.and(message -> {
+            if (message.guard() != null && !returnsById.containsKey(message.id())) {
+                List<StoredMessage> family = new FamilyFinder(mailbox).listGuardedFamily(message);
+                scan.charge(family.size());
+                simulatePurge(mailbox, family, member -> member.folderId() == folder.getId() && isInBounds.test(member))
+                        .getImagesList()
+                        .forEach(images -> returnsById.put(new MessageId(images.getMessageId()), images.getReturned()));
+            }
+            return !returnsById.getOrDefault(message.id(), false);
         });
-        Predicate<StoredMessage> isReturning = mayReturn.and(message -> {
-            PendingReturn row = Objects.requireNonNull(table.findRow(message.id()));
-            List<StoredMessage> group = messagesByGroup.computeIfAbsent(row.getGroupId(), groupId -> {
-                List<MessageId> ids = table.listGroup(groupId);
-                scan.charge(ids.size());
-                return ids.stream()
-                        .map(mailbox.getMessages()::find)
-                        .filter(Objects::nonNull)
-                        .toList();
-            });
-            // A group can span pages and returns one message, so only its first candidate counts.
-            return group.stream()
-                            .filter(mayReturn)
-                            .findFirst()
-                            .orElseThrow()
-                            .id()
-                            .equals(message.id())
-                    && group.stream()
-                            .allMatch(other -> isSelected.test(other)
-                                    || PendingReturns.isBeingDeleted(mailbox.toMessage(other), row.getFolder()));
-        });
-        return isInBounds.and(isReturning.negate());
     }
 
-    /** Counts the messages that one page of a purge removes, without those that go to their return folders. */
+    /** Applies a Purge to a copy of {@code family}. One verb stands for all pages, of which only the last can cause a return. */
+    private static HistoryRecord simulatePurge(
+            StoredMailbox mailbox, List<StoredMessage> family, Predicate<StoredMessage> isSelected) {
+        InMemoryMailbox copy = new InMemoryMailbox();
+        Verb.Builder purge = Verb.newBuilder().setPurge(Purge.getDefaultInstance());
+        for (StoredMessage member : family) {
+            Message message = mailbox.toMessage(member);
+            copy.ensureFolder(message.folder());
+            copy.putMessage(message);
+            if (isSelected.test(member)) {
+                purge.addMessages(message.toNamedMessage(false));
+            }
+        }
+        return LiveVerbs.apply(
+                copy,
+                HistoryRecord.newBuilder().setPosition(mailbox.getVersion() + 1).setVerb(purge));
+    }
+
+    /** Counts the messages that one page of a purge removes, without those that return to their homes. */
     public static ControlResponse countPage(ShardReader shard, PurgeRequest request, ByteString pageToken) {
         PurgePage page = selectPage(shard, request, pageToken, true);
         return ControlResponse.newBuilder()

@@ -10,7 +10,6 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.cutover.CutoverSource;
 import org.mailrewind.store.cutover.EncodedPart;
 import org.mailrewind.store.cutover.PartApplier;

@@ -23,26 +23,35 @@ final class ManualCommit {
 
     /** The repair also cancels {@link #CANCELLED_CLIENT}. */
     ManualCommit(TestShard shard, String filterSource, int maxInlineChangeCount) {
+        this(shard, createRepair(filterSource), maxInlineChangeCount);
+    }
+
+    /** Gives {@code repair} the latest rules version. */
+    ManualCommit(TestShard shard, ResolvedRepair.Builder repair, int maxInlineChangeCount) {
         this.shard = shard;
         this.maxInlineChangeCount = maxInlineChangeCount;
-        ResolvedRepair.Builder resolved =
-                ResolvedRepair.newBuilder().setUndo(1).setRulesVersion(RulesVersion.LATEST.getStoredNumber());
-        resolved.getRepairBuilder().setFilterSource(filterSource).addCancelledClients(CANCELLED_CLIENT);
-        repair = resolved.build();
+        this.repair =
+                repair.setRulesVersion(RulesVersion.LATEST.getStoredNumber()).build();
         changeLeader();
+    }
+
+    private static ResolvedRepair.Builder createRepair(String filterSource) {
+        ResolvedRepair.Builder resolved = ResolvedRepair.newBuilder().setUndo(1);
+        resolved.getRepairBuilder().setFilterSource(filterSource).addCancelledClients(CANCELLED_CLIENT);
+        return resolved;
     }
 
     /** Forgets everything that the log does not hold. */
     void changeLeader() {
-        builder = new CutoverBuilder(1, shard.read(this::createReplayer), maxInlineChangeCount);
+        builder = new CutoverBuilder(repair.getUndo(), shard.read(this::createReplayer), maxInlineChangeCount);
     }
 
     boolean isCutOver() {
-        return shard.readMailbox(StoredMailbox::getLastCutover) == 1;
+        return shard.readMailbox(mailbox -> mailbox.hasAppliedUndo(repair.getUndo()));
     }
 
     boolean isFinished() {
-        return shard.readMailbox(mailbox -> CutoverBuilder.isFinished(mailbox, 1));
+        return shard.readMailbox(mailbox -> CutoverBuilder.isFinished(mailbox, repair.getUndo()));
     }
 
     boolean needsExclusiveAccess() {
@@ -54,7 +63,8 @@ final class ManualCommit {
     }
 
     PartApplier.Result applyPart(CutoverPart part) {
-        return shard.transact(transaction -> transaction.applyPart(TestShard.MAILBOX, 1, part.getData()));
+        return shard.transact(
+                transaction -> transaction.applyPart(TestShard.MAILBOX, repair.getUndo(), part.getData()));
     }
 
     /** Returns the whole diff, from a new replay. */

@@ -53,21 +53,7 @@ class ReleasedLogTest {
     void logWritesTheReleasedRows(Path logFile, @TempDir Path directory) throws IOException {
         try (UndoService undo = new UndoService(UndoOptions.defaults(), new SimpleMeterRegistry());
                 TestShard shard = new TestShard(directory, 32 << 20)) {
-            // Applying a command does not use the context.
-            shard.undoApplier = undo.create(null)::apply;
-            shard.restart();
-            ByteBuffer log = ByteBuffer.wrap(decompressFile(logFile));
-            List<String> replies = new ArrayList<>();
-            while (log.hasRemaining()) {
-                long index = log.getLong();
-                ByteString entry = ByteString.copyFrom(log, log.getInt());
-                for (Object result : shard.getMachine().apply(index, entry, Entry.parseFrom(entry))) {
-                    if (result instanceof MailboxResponse || result instanceof ControlResponse) {
-                        replies.add(index + " " + HexFormat.of().formatHex(((Message) result).toByteArray()));
-                    }
-                }
-                shard.getMachine().endBatch(index);
-            }
+            List<String> replies = applyLog(logFile, shard, undo);
 
             Path rowsFile = Path.of(logFile.toString().replace(".log.gz", ".rows.gz"));
             Set<String> missingRows =
@@ -90,6 +76,26 @@ class ReleasedLogTest {
                                 .toList());
             }
         }
+    }
+
+    /** Applies a log to an empty shard, and returns the lines of its replies. */
+    static List<String> applyLog(Path logFile, TestShard shard, UndoService undo) throws IOException {
+        // Applying a command does not use the context.
+        shard.undoApplier = undo.create(null)::apply;
+        shard.restart();
+        ByteBuffer log = ByteBuffer.wrap(decompressFile(logFile));
+        List<String> replies = new ArrayList<>();
+        while (log.hasRemaining()) {
+            long index = log.getLong();
+            ByteString entry = ByteString.copyFrom(log, log.getInt());
+            for (Object result : shard.getMachine().apply(index, entry, Entry.parseFrom(entry))) {
+                if (result instanceof MailboxResponse || result instanceof ControlResponse) {
+                    replies.add(index + " " + HexFormat.of().formatHex(((Message) result).toByteArray()));
+                }
+            }
+            shard.getMachine().endBatch(index);
+        }
+        return replies;
     }
 
     private static byte[] decompressFile(Path file) throws IOException {

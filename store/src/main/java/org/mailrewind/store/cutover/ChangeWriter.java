@@ -106,7 +106,7 @@ final class ChangeWriter extends MessagePlacer {
         MessageImage image = change.getBefore();
         long folderId = draft.folders.get(image.getFolder()).id;
         boolean leavesFolder = change.getKind() == ChangeKind.CHANGE_KIND_MOVED || !change.hasAfter();
-        DeliveredMessage delivered = leavesFolder ? source.findDeliveredMessage(id.value()) : null;
+        DeliveredMessage delivered = leavesFolder && !image.hasGuard() ? source.findDeliveredMessage(id.value()) : null;
         if (delivered != null) {
             return new StoredMessage(
                     folderId,
@@ -123,7 +123,8 @@ final class ChangeWriter extends MessagePlacer {
                     delivered.headerSizeBytes(),
                     delivered.internalDateMs(),
                     0,
-                    Arrival.UNKNOWN);
+                    Arrival.UNKNOWN,
+                    null);
         }
         StoredMessage message = draft.messages.find(id);
         if (message == null || message.folderId() != folderId) {
@@ -164,6 +165,11 @@ final class ChangeWriter extends MessagePlacer {
     }
 
     @Override
+    protected long getGuardUndo(EmailId emailId) {
+        return cutover.undo;
+    }
+
+    @Override
     protected boolean isForwarded(StoredMessage message) {
         return false;
     }
@@ -175,6 +181,15 @@ final class ChangeWriter extends MessagePlacer {
         String name = draft.folders.get(message.folderId()).name;
         draft.messages.putRedirect(
                 message.folderId(),
-                new UidRedirect(message.uid(), cutover.timeMs, message.id(), cutover.undo, cutover.getNumber(), name, delta.modseq, state));
+                new UidRedirect(
+                        message.uid(),
+                        cutover.timeMs,
+                        message.id(),
+                        cutover.undo,
+                        cutover.getNumber(),
+                        name,
+                        delta.modseq,
+                        state,
+                        isLegacy()));
     }
 }

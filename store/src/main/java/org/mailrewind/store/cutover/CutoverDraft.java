@@ -1,6 +1,5 @@
 package org.mailrewind.store.cutover;
 
-import org.mailrewind.store.AppliedUndos;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +9,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.Sha256;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
@@ -19,10 +17,10 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.store.AppliedUndos;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.MailboxHead;
 import org.mailrewind.store.MessagePlacer;
-import org.mailrewind.store.ReturnFolderTable;
 import org.mailrewind.store.StagedRecords;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
@@ -49,9 +47,8 @@ final class CutoverDraft {
     final CutoverFolders folders;
     final CutoverEmails emails = new CutoverEmails();
 
-    private final AppliedUndos previousUndos;
-private final AppliedUndos undos;
-private final CutoverNoticeRows notice;
+    private final AppliedUndos undos;
+    private final CutoverNoticeRows notice;
     private final long startPosition;
 
     /** The part of the diff that the Cutover's history row holds. */
@@ -60,7 +57,13 @@ private final CutoverNoticeRows notice;
     private Map<ByteBuffer, Row> stagedLayoutRows = Map.of();
     private long version;
 
-    CutoverDraft(NoticeRoot noticeHeader, long firstOpenUndo, long stageId, StoredMailbox mailbox, ChangePages pages, PartQueue queue) {
+    CutoverDraft(
+            NoticeRoot noticeHeader,
+            long firstOpenUndo,
+            long stageId,
+            StoredMailbox mailbox,
+            ChangePages pages,
+            PartQueue queue) {
         this.stageId = stageId;
         this.pages = pages;
         this.queue = queue;
@@ -70,18 +73,12 @@ private final CutoverNoticeRows notice;
         timeMs = noticeHeader.getTimeMs();
         folders = new CutoverFolders(stageId != 0, timeMs);
         notice = new CutoverNoticeRows(noticeHeader);
-previousUndos = mailbox.head.undos;
-undos = previousUndos.withCutover(undo, firstOpenUndo);
-}
+        undos = mailbox.head.undos.withCutover(undo, firstOpenUndo);
+    }
 
-long getNumber() {
-return undos.lastCutover();
-}
-
-/** Returns whether another undo has cut {@code mailbox} over since this draft began. */
-boolean isSuperseded(StoredMailbox mailbox) {
-return !mailbox.head.undos.equals(previousUndos);
-}
+    long getNumber() {
+        return undos.lastCutover();
+    }
 
     /**
      * Queues rows until they exceed a part or none remain. In the second case it returns the seal that completes the
@@ -112,10 +109,8 @@ return !mailbox.head.undos.equals(previousUndos);
         if (queue.exceedsPart()) {
             return null;
         }
-        source.listTrackedIdCorrections().forEach(row -> new TrackedIdTable(draft).putRow(row.withCutover(getNumber())));
-        if (RulesVersion.fromStoredNumber(layoutDiff.getRulesVersion()).isAtLeast(RulesVersion.V3)) {
-            new ReturnFolderTable(draft).applyCutover(undo, source.computePendingReturns());
-        }
+        source.listTrackedIdCorrections()
+                .forEach(row -> new TrackedIdTable(draft).putRow(row.withCutover(getNumber())));
         CutoverSeal seal = writeLayout(draft, layoutDiff);
         queueLayoutRows(rows.takeWrites());
         return queue.exceedsPart() ? null : seal;
@@ -177,6 +172,10 @@ return !mailbox.head.undos.equals(previousUndos);
             if (change.hasAfter()) {
                 out.putVarint(
                         folders.resolveDestination(mailbox, change.getAfter().getFolder()));
+            }
+            String home = change.getAfter().getGuard().getHome();
+            if (!home.isEmpty()) {
+                out.putVarint(folders.resolveDestination(mailbox, home));
             }
         }
         return Sha256.createDigest().digest(out.build());
@@ -254,7 +253,7 @@ return !mailbox.head.undos.equals(previousUndos);
         Cutover.Builder cutover =
                 Cutover.newBuilder().setUndo(undo).setDiff(inlineDiff).setHasNotice(noticeEmail != null);
         seal.setRecord(record.setVerb(Verb.newBuilder().setCutover(cutover))
-                .setLastUndo(previousUndos.lastCutover())
+                .setLastUndo(draft.getLastCutover())
                 .build());
         draft.head.undos = undos;
         return seal;

@@ -8,10 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
-import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.ChangeListener;
@@ -30,7 +29,7 @@ import org.mailrewind.store.kv.Encoder;
 
 /** The end of a cutover's last part: the few rows that hold the Cutover's position, which only the apply thread knows. */
 final class CutoverSeal {
-    static final FlagSet NOTICE_FLAGS = VerbApplier.createNotice(1).flags();
+    static final FlagSet NOTICE_FLAGS = HistoryRecords.createNotice(1).flags();
 
     /** A folder as the cutover leaves it, except that its {@code lastChangePosition} is still the previous one. */
     static final class LinkedFolder {
@@ -65,7 +64,7 @@ final class CutoverSeal {
     /** @param cutover has no position and no time */
     void setRecord(HistoryRecord cutover) {
         record = cutover.toByteArray();
-        layoutEntry = Objects.requireNonNull(HistoryRecorder.toLayoutIndexEntry(cutover))
+        layoutEntry = Objects.requireNonNull(HistoryRecords.toLayoutIndexEntry(cutover))
                 .toByteArray();
     }
 
@@ -82,7 +81,7 @@ final class CutoverSeal {
             }
         }
         if (notice != null) {
-            writeNotice(shard, id, notice, VerbApplier.createNotice(position));
+            writeNotice(shard, id, notice, HistoryRecords.createNotice(position));
             // A cutover without a notice changes nothing that a client can observe.
             shard.listener.onFolderChanged(id, ChangeListener.ALL_FOLDERS);
         }
@@ -112,7 +111,7 @@ final class CutoverSeal {
         new MessageTable(shard.rows, id)
                 .replace(
                         null,
-                        StoredMessage.create(message, email)
+                        StoredMessage.create(message, email, null)
                                 .withLocation(inboxId, noticeUid, noticeModseq, 0, shard.getArrival()));
     }
 

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.TrackedIdTable;
@@ -26,11 +25,6 @@ public interface CutoverSource {
     /** Returns the rows that give live {@code duplicate} tests the ids of the repaired timeline. */
     default List<TrackedIdTable.TrackedId> listTrackedIdCorrections() {
         return List.of();
-    }
-
-    /** Returns the pending returns that the mailbox has after the cutover. */
-    default PendingReturns computePendingReturns() {
-        return new PendingReturns();
     }
 
     /** Returns null if the message's row must be read. */

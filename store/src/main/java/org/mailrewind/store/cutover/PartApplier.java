@@ -11,6 +11,7 @@ import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.Overlay;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.legacy.GuardAdoption;
 
 /** Checks an {@link EncodedPart} and copies its rows. A part that is repeated or arrives late changes nothing visible. */
 public final class PartApplier {
@@ -41,6 +42,9 @@ public final class PartApplier {
         long stageId = in.readVarint();
         if (type == EncodedPart.TYPE_SETTLE) {
             return settleOverlay(id, stageId);
+        }
+        if (type == EncodedPart.TYPE_ADOPT_GUARDS) {
+            return adoptGuards(id);
         }
         int partIndex = in.readInt();
         long writeCount = in.readVarint();
@@ -98,6 +102,15 @@ public final class PartApplier {
             overlay.discard();
         }
         return overlay.settle() && mailbox.hasAppliedUndo(undo) ? Result.SETTLED : Result.INCOMPLETE;
+    }
+
+    private Result adoptGuards(MailboxId id) {
+        MailboxWriter mailbox = shard.findMailboxWriter(id);
+        if (mailbox == null) {
+            return Result.SETTLED;
+        }
+        GuardAdoption.adoptNextGroups(mailbox);
+        return Result.INCOMPLETE;
     }
 
     private void copyRows(MailboxId id, Decoder in) {

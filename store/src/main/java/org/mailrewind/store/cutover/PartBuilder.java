@@ -1,12 +1,13 @@
 package org.mailrewind.store.cutover;
 
-import org.mailrewind.store.AppliedUndos;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeRoot;
+import org.mailrewind.store.AppliedUndos;
 import org.mailrewind.store.Overlay;
 import org.mailrewind.store.StageHeader;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.legacy.GuardAdoption;
 
 /**
  * Turns one mailbox's diff into the parts of its cutover (journal/design/cutover-parts.md). One thread uses it at a time.
@@ -29,7 +30,7 @@ public final class PartBuilder {
 
     private final int maxDirectChangeCount;
     private final long firstOpenUndo;
-private final WriteThrottle throttle = new WriteThrottle();
+    private final WriteThrottle throttle = new WriteThrottle();
     private int pageChangeCount;
     private @Nullable CutoverDraft stage;
     private int stagedPartCount;
@@ -37,11 +38,11 @@ private final WriteThrottle throttle = new WriteThrottle();
     private long lastVersion;
 
     /**
- * @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many
- * @param firstOpenUndo see {@link AppliedUndos#withCutover}
- */
-public PartBuilder(int maxDirectChangeCount, long firstOpenUndo) {
-this.firstOpenUndo = firstOpenUndo;
+     * @param maxDirectChangeCount a cutover with more changes is staged, in parts of half as many
+     * @param firstOpenUndo see {@link AppliedUndos#withCutover}
+     */
+    public PartBuilder(int maxDirectChangeCount, long firstOpenUndo) {
+        this.firstOpenUndo = firstOpenUndo;
         this.maxDirectChangeCount = maxDirectChangeCount;
         pageChangeCount = Math.clamp(maxDirectChangeCount, 1, MAX_PAGE_CHANGE_COUNT);
     }
@@ -74,19 +75,23 @@ this.firstOpenUndo = firstOpenUndo;
     }
 
     /**
-     * Returns the next part if the mailbox has an overlay to fold, or that of another attempt to delete. Otherwise call
+     * Returns the next part if the mailbox has an overlay to fold, that of another attempt to delete, or pending returns to convert. Otherwise call
      * {@link #buildPart}. {@code mailbox} must include the effect of the previous part.
      */
     public @Nullable EncodedPart findSettlement(StoredMailbox mailbox) {
         if (stage != null
                 && (!Overlay.expectsPart(mailbox, stage.stageId, stagedPartCount)
-                        || stage.isSuperseded(mailbox)
-|| (!stage.queue.exceedsPart() && stage.folders.isOvertakenBy(mailbox)))) {
+                        || (!stage.queue.exceedsPart() && stage.folders.isOvertakenBy(mailbox)))) {
             stage = null;
         }
-        return stage == null && mailbox.hasOverlay()
-                ? EncodedPart.encodeSettlement(StageHeader.read(mailbox.rows, mailbox.id).stageId)
-                : null;
+        if (stage != null) {
+            return null;
+        }
+        if (mailbox.hasOverlay()) {
+            return EncodedPart.encodeSettlement(StageHeader.read(mailbox.rows, mailbox.id).stageId);
+        }
+        // A conversion after the cutover would bring back a guard that the cutover has ended.
+        return GuardAdoption.hasUnconvertedRows(mailbox) ? EncodedPart.encodeAdoption() : null;
     }
 
     /**
@@ -116,7 +121,9 @@ this.firstOpenUndo = firstOpenUndo;
             int maxRowCount = MIN_PART_ROW_COUNT + MAX_ROWS_PER_CHANGE * maxDirectChangeCount;
             PartQueue queue = new PartQueue(false, maxRowCount, MAX_DIRECT_SIZE_BYTES);
             CutoverSeal seal = queueRows(
-                    new CutoverDraft(noticeHeader, firstOpenUndo, 0, mailbox, createPages(changedIds), queue), mailbox, source);
+                    new CutoverDraft(noticeHeader, firstOpenUndo, 0, mailbox, createPages(changedIds), queue),
+                    mailbox,
+                    source);
             if (seal != null) {
                 return EncodedPart.encodeRows(mailbox, 0, 0, queue.takePart(), seal);
             }

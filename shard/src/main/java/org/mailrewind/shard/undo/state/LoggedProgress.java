@@ -59,7 +59,8 @@ public final class LoggedProgress {
                 .setTotals(results.getTotals());
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
-            if (mailbox != null && mailbox.head.undos.lastUndo() == state.getRepair().getUndo()) {
+            if (mailbox != null
+                    && mailbox.head.undos.lastUndo() == state.getRepair().getUndo()) {
                 progress.addLateSkipAddresses(address);
             }
         }

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.shard.proto.CutoverPart;
-import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.cutover.EncodedPart;
 import org.mailrewind.store.cutover.PartBuilder;
@@ -20,14 +19,13 @@ public final class CutoverBuilder {
     private final PartBuilder parts;
     private boolean isSinglePart;
     private boolean isPublished;
-    private boolean awaitsFeatureLevel;
 
     /** @param maxInlineChangeCount a cutover with more changes is staged */
     public CutoverBuilder(long undo, MailboxReplayer replayer, int maxInlineChangeCount) {
         this.undo = undo;
         this.replayer = replayer;
         // A shard has one open undo at a time.
-parts = new PartBuilder(maxInlineChangeCount, undo);
+        parts = new PartBuilder(maxInlineChangeCount, undo);
     }
 
     /** Returns whether the commit of {@code undo} has nothing left to do for the mailbox. */
@@ -48,15 +46,15 @@ parts = new PartBuilder(maxInlineChangeCount, undo);
     /**
      * Replays the mailbox's newer verbs, and returns the next part. The mailbox must not be {@linkplain #isFinished finished}.
      *
-     * @return null if the cutover is too large for the commands of the present feature level
+     * @return null below feature level 4, whose rows cannot hold guards; the commit then waits for the upgrade
      */
     public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
         isSinglePart = false;
         isPublished = mailbox.hasAppliedUndo(undo);
         CutoverPart.Builder part =
                 CutoverPart.newBuilder().setMailbox(mailbox.getId().value());
-        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            return buildReleasedPart(part, mailbox, timeMs, isCancelled);
+        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            return null;
         }
         EncodedPart encoded = parts.findSettlement(mailbox);
         if (encoded == null) {
@@ -68,23 +66,6 @@ parts = new PartBuilder(maxInlineChangeCount, undo);
             part.setTotals(replayer.getSerializedTotals(mailbox));
         }
         return part.setData(encoded.data()).setRowCount(encoded.rowCount()).build();
-    }
-
-    private @Nullable CutoverPart buildReleasedPart(
-            CutoverPart.Builder part, StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
-        // At this level, the leader's maintenance folds a published overlay.
-        if (awaitsFeatureLevel || mailbox.hasAppliedUndo(undo)) {
-            return null;
-        }
-        replayer.catchUp(mailbox, isCancelled);
-        MailboxCutover cutover = ReleasedCutovers.buildCutover(undo, replayer, mailbox, timeMs);
-        awaitsFeatureLevel = cutover == null;
-        isSinglePart = cutover != null;
-        return cutover == null
-                ? null
-                : part.setReleased(cutover)
-                        .setRowCount(ReleasedCutovers.estimateRowCount(cutover))
-                        .build();
     }
 
     private NoticeRoot createNoticeHeader(long timeMs) {

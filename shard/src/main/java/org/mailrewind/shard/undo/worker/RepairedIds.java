@@ -55,7 +55,8 @@ final class RepairedIds {
         return new DuplicateTests(
                 hash -> findLatest(
                                 hash,
-                                new TrackedIdTable(mailbox).findLatest(hash, position, row -> isValid(row, lastCutover)),
+                                new TrackedIdTable(mailbox)
+                                        .findLatest(hash, position, row -> isValid(row, lastCutover)),
                                 lastCutover)
                         .timeMs(),
                 delivery.getTimeMs());
@@ -138,7 +139,9 @@ final class RepairedIds {
                     position,
                     id.timeMs(),
                     Math.max(id.timeMs(), live.expiryStartMs()),
-                    undo, 0, id.position()));
+                    undo,
+                    0,
+                    id.position()));
         }
     }
 

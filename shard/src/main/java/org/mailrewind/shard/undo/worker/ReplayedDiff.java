@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.EmailTable;
@@ -39,11 +38,6 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     @Override
     public List<TrackedId> listTrackedIdCorrections() {
         return replayer.listTrackedIdCorrections(mailbox);
-    }
-
-    @Override
-    public PendingReturns computePendingReturns() {
-        return replayer.getReplay().computePendingReturns();
     }
 
     @Override

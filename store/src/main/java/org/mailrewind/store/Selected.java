@@ -1,9 +1,7 @@
-package org.mailrewind.shard.machine;
+package org.mailrewind.store;
 
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Flags;
-import org.mailrewind.store.StoredMessage;
-import org.mailrewind.store.UidRedirect;
 
 /**
  * A message that a request names.
@@ -12,21 +10,22 @@ import org.mailrewind.store.UidRedirect;
  * @param observedFolder the present name of the folder in which the client used the UID
  * @param skipsDeletion whether the verb must keep the message even if rule 6 does not protect it
  */
-record Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder, boolean skipsDeletion) {
-    Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder) {
+public record Selected(
+        StoredMessage message, @Nullable UidRedirect redirect, String observedFolder, boolean skipsDeletion) {
+    public Selected(StoredMessage message, @Nullable UidRedirect redirect, String observedFolder) {
         this(message, redirect, observedFolder, false);
     }
 
-    Selected withSkippedDeletion() {
+    public Selected withSkippedDeletion() {
         return new Selected(message, redirect, observedFolder, true);
     }
 
     /** Returns the UID that the client used. */
-    long getUid() {
+    public long getUid() {
         return redirect != null ? redirect.uid() : message.uid();
     }
 
-    boolean isNotice() {
+    public boolean isNotice() {
         return Flags.hasKeyword(message.flags(), Flags.UNDO_NOTICE_KEYWORD);
     }
 }

@@ -1,16 +1,16 @@
-package org.mailrewind.store;
+package org.mailrewind.store.legacy;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.PendingReturns;
+import org.mailrewind.model.legacy.PendingReturns;
 import org.mailrewind.model.proto.PendingReturn;
+import org.mailrewind.store.Keys;
+import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -18,7 +18,7 @@ import org.mailrewind.store.kv.Rows;
 
 /**
  * The live {@link PendingReturns} of one mailbox by message, with an index by group. A row stays, in the same group, until its
- * email is reclaimed. The rows exist from feature level {@code RELEASE_0_3} on.
+ * email is reclaimed. Only feature level {@code RELEASE_0_3} writes the rows, and {@link GuardAdoption} deletes them.
  */
 public final class ReturnFolderTable {
     /** Takes the place of the group id in the key of a message's row. No group has this id. */
@@ -52,48 +52,28 @@ public final class ReturnFolderTable {
 
     /** Returns the group's message ids, including those of removed messages. */
     public List<MessageId> listGroup(long groupId) {
+        return listIds(groupId, Integer.MAX_VALUE);
+    }
+
+    /** Returns the lowest ids that have a row. */
+    List<MessageId> listMessageIds(int maxCount) {
+        return listIds(MESSAGE_SECTION, maxCount);
+    }
+
+    /** Returns the lowest ids in a group or in {@link #MESSAGE_SECTION}. */
+    List<MessageId> listIds(long section, int maxCount) {
         List<MessageId> ids = new ArrayList<>();
-        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, groupId))) {
-            while (cursor.next()) {
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, section))) {
+            while (ids.size() < maxCount && cursor.next()) {
                 ids.add(decodeMessageId(cursor.getKey()));
             }
         }
         return ids;
     }
 
-    /** Gives the rows the folders of {@code repaired}, at the cutover of {@code undo}. */
-    public void applyCutover(long undo, PendingReturns repaired) {
-        Map<MessageId, PendingReturn> entries = new TreeMap<>(repaired.getEntries());
-        if (repaired.hasReplayedCutover()) {
-            try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.RETURN_FOLDER, MESSAGE_SECTION))) {
-                while (cursor.next()) {
-                    PendingReturn row = decodeRow(cursor.getValue());
-                    if (repaired.isRecomputed(row)) {
-                        entries.putIfAbsent(
-                                decodeMessageId(cursor.getKey()),
-                                row.toBuilder().clearFolder().build());
-                    }
-                }
-            }
-        }
-        entries.forEach((id, entry) -> {
-            PendingReturn stored = findRow(id);
-            if (stored == null || !stored.getFolder().equals(entry.getFolder())) {
-                PendingReturn row = stored == null ? entry : stored;
-                putRow(
-                        id,
-                        row.toBuilder()
-                                .setFolder(entry.getFolder())
-                                .setUndo(undo)
-                                .build());
-            }
-        });
-    }
-
-    /** Returns whether the row or index entry has outlived its email. */
-    static boolean isOrphaned(Rows rows, byte[] key, byte[] value) {
-        MailboxId mailbox = new MailboxId(new Decoder(key).readFixed());
-        return rows.get(STATE, Keys.of(mailbox, Keys.EMAIL, new Decoder(value).readVarint())) == null;
+    void deleteRow(MessageId id, long groupId) {
+        rows.delete(STATE, getKey(MESSAGE_SECTION, id));
+        rows.delete(STATE, getKey(groupId, id));
     }
 
     private static Encoder startValue(PendingReturn row) {
@@ -106,7 +86,7 @@ public final class ReturnFolderTable {
         return in.readMessage(PendingReturn.parser());
     }
 
-    private static MessageId decodeMessageId(byte[] key) {
+    static MessageId decodeMessageId(byte[] key) {
         Decoder in = Keys.decode(key);
         in.readOrdered();
         return new MessageId(in.readOrdered());

@@ -1,0 +1,116 @@
+package org.mailrewind.store;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MessageId;
+
+/** Finds the live messages of families for one command, with bounded work. A message that it misses can only cause an unneeded return. */
+public final class FamilyFinder {
+    /** A scan of this many message rows occupies the apply thread for about 0.1 s. */
+    private static final int MAX_SCANNED_ROW_COUNT = 200_000;
+
+    private final StoredMailbox mailbox;
+    private final Map<EmailId, ByteString> digestsByEmail = new HashMap<>();
+
+    public FamilyFinder(StoredMailbox mailbox) {
+        this.mailbox = mailbox;
+    }
+
+    /** Returns {@code member} and the other messages that share its guard. */
+    public List<StoredMessage> listGuardedFamily(StoredMessage member) {
+        if (member.getFamilyId() == 0) {
+            return List.of(member);
+        }
+        return Stream.concat(
+                        Stream.of(member),
+                        mailbox.listFamilyMessageIds(member.getFamilyId()).stream()
+                                .filter(id -> !id.equals(member.id()))
+                                .map(mailbox.messages::find)
+                                .filter(Objects::nonNull))
+                .toList();
+    }
+
+    /** Maps the email of each of {@code members}, which need no guard, to the messages with its bytes and those that share their guards. */
+    public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members) {
+        Map<EmailId, Set<EmailId>> equalIdsByEmail = new HashMap<>();
+        members.forEach(member -> equalIdsByEmail.computeIfAbsent(member.emailId(), this::listEqualEmailIds));
+        Set<EmailId> emailIds =
+                equalIdsByEmail.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Map<EmailId, List<StoredMessage>> messagesByEmail = new EmailMessageSearch(mailbox, emailIds)
+                .findMessages(members, MAX_SCANNED_ROW_COUNT).stream()
+                        .collect(Collectors.groupingBy(StoredMessage::emailId));
+        Map<EmailId, List<StoredMessage>> families = new HashMap<>();
+        equalIdsByEmail.forEach((emailId, equalIds) -> {
+            Map<MessageId, StoredMessage> family = new TreeMap<>();
+            for (EmailId equalId : equalIds) {
+                for (StoredMessage message : messagesByEmail.getOrDefault(equalId, List.of())) {
+                    if (!family.containsKey(message.id())) {
+                        listGuardedFamily(message).forEach(member -> family.put(member.id(), member));
+                    }
+                }
+            }
+            families.put(emailId, List.copyOf(family.values()));
+        });
+        return families;
+    }
+
+    /** Returns a guarded message with the bytes of the stored email {@code emailId}, or null. */
+    public @Nullable StoredMessage findGuardedEqual(EmailId emailId) {
+        for (EmailId candidateId : listCandidateIds(emailId)) {
+            StoredEmail.Usage usage = mailbox.emails.get(candidateId).usage();
+            // The family id is one of the family's emails, and they have one Message-ID, so no family is left out.
+            List<MessageId> memberIds = usage.messageCount() == 1
+                    ? List.of(new MessageId(usage.messageIdXor()))
+                    : mailbox.listFamilyMessageIds(candidateId.value());
+            StoredMessage first = memberIds.isEmpty() ? null : mailbox.messages.find(memberIds.getFirst());
+            if (first == null || first.guard() == null) {
+                continue;
+            }
+            for (StoredMessage member : listGuardedFamily(first)) {
+                if (haveEqualContent(member.emailId(), emailId)) {
+                    return member;
+                }
+            }
+        }
+        return null;
+    }
+
+    private Set<EmailId> listEqualEmailIds(EmailId emailId) {
+        Set<EmailId> equalIds = new LinkedHashSet<>(List.of(emailId));
+        listCandidateIds(emailId).stream()
+                .filter(id -> haveEqualContent(id, emailId))
+                .forEach(equalIds::add);
+        return equalIds;
+    }
+
+    private List<EmailId> listCandidateIds(EmailId emailId) {
+        long hash = mailbox.emails.get(emailId).messageIdHash();
+        return hash == 0 ? List.of() : mailbox.emails.listEmailIds(hash);
+    }
+
+    private boolean haveEqualContent(EmailId first, EmailId second) {
+        return first.equals(second)
+                || (getBodySizeBytes(first) == getBodySizeBytes(second)
+                        && getDigest(first).equals(getDigest(second)));
+    }
+
+    private int getBodySizeBytes(EmailId id) {
+        StoredEmail email = mailbox.emails.get(id);
+        return email.sizeBytes() - email.headerSizeBytes();
+    }
+
+    private ByteString getDigest(EmailId id) {
+        return digestsByEmail.computeIfAbsent(id, mailbox.emails::computeContentDigest);
+    }
+}
