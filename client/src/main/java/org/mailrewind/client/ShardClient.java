@@ -136,7 +136,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     @Override
     public CompletableFuture<MailboxResponse> callPaced(
             MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
-        return isWrite(request)
+        return OperationType.of(request) == OperationType.WRITE
                 ? sendRestricted(request, featureLevel, restricted -> sendRequest(restricted, responseConsumed))
                 : sendRequest(request, responseConsumed);
     }
@@ -166,7 +166,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         if (request.hasWatch()) {
             return watchSender.startWatch(route, routed.build());
         }
-        boolean write = isWrite(request);
+        boolean write = OperationType.of(request) == OperationType.WRITE;
         RequestId requestId = write ? route.allocateRequestId(clientId) : RequestId.getDefaultInstance();
         long start = System.nanoTime();
         var call = new ShardCall<>(
@@ -203,7 +203,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 .build();
         Function<ControlRequest, CompletableFuture<ControlResponse>> sender =
                 sent -> knownRoutes.get(sent.getShard()).startControlCall(sent, CONTROL_SUSPECT_DELAY, timeout);
-        return isLogged(routed)
+        return OperationType.of(routed) == OperationType.WRITE
                 ? sendRestricted(routed, FeatureLevel.fromNumber(routed.getFeatureLevel()), sender)
                 : sender.apply(routed);
     }
@@ -230,25 +230,6 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     private static boolean isPaged(Selection selection) {
         return selection.getResumed() || UidSet.fromProto(selection.getUids()).size() > MIN_PAGE_MESSAGE_COUNT;
-    }
-
-    private static boolean isWrite(MailboxRequest request) {
-        return request.getOperationCase().getNumber() >= MailboxRequest.UPLOAD_CHUNK_FIELD_NUMBER;
-    }
-
-    private static boolean isLogged(ControlRequest request) {
-        return switch (request.getOperationCase()) {
-            case ACTIVATE_FILTER,
-                    CREATE_SNAPSHOT,
-                    RESOLVE_POINT,
-                    DIRECT_UNDO,
-                    CREATE_MAILBOXES,
-                    UPDATE_ACCOUNT,
-                    SET_ALIAS,
-                    DELETE_MAILBOX,
-                    PURGE -> true;
-            default -> false;
-        };
     }
 
     private static <R> CompletableFuture<R> failWithoutShardMap() {

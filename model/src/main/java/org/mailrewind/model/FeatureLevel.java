@@ -7,10 +7,11 @@ package org.mailrewind.model;
 public enum FeatureLevel {
     RELEASE_0_1(1),
     RELEASE_0_2(2),
-    RELEASE_0_3(3);
+    RELEASE_0_3(3),
+    RELEASE_0_4(4);
 
     /** The highest level that this program supports, and that of a new cluster. */
-    public static final FeatureLevel LATEST = RELEASE_0_3;
+    public static final FeatureLevel LATEST = RELEASE_0_4;
 
     private final int number;
 
@@ -29,6 +30,7 @@ public enum FeatureLevel {
                     + LATEST.number + ", so run a later one");
         }
         return switch ((int) number) {
+            case 4 -> RELEASE_0_4;
             case 3 -> RELEASE_0_3;
             case 2 -> RELEASE_0_2;
             default -> RELEASE_0_1;

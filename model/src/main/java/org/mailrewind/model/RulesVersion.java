@@ -34,7 +34,7 @@ public enum RulesVersion {
         return switch (level) {
             case RELEASE_0_1 -> V1;
             case RELEASE_0_2 -> V2;
-            case RELEASE_0_3 -> V3;
+            case RELEASE_0_3, RELEASE_0_4 -> V3;
         };
     }
 

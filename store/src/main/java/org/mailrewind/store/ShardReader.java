@@ -401,7 +401,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         // A release that changes any verdict must exclude the deliveries before its feature level here.
         return switch (getFeatureLevel()) {
             case RELEASE_0_1, RELEASE_0_2 -> Long.MAX_VALUE;
-            case RELEASE_0_3 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
+            case RELEASE_0_3, RELEASE_0_4 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
         };
     }
 
