@@ -1,5 +1,6 @@
 package org.mailrewind.shard.maintenance;
 
+import org.mailrewind.model.FeatureLevel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
@@ -32,7 +33,10 @@ final class RetentionSchedule {
     private long lastAdvanceMs;
     private long nextSweepMs;
     private long sweptHorizonPosition;
-    private long nextMeasurementMs;
+    /** The shard has been below feature level 4 since the last sweep at that level began. */
+private boolean mayHavePendingReturns;
+
+private long nextMeasurementMs;
     private SortedMap<Long, Long> deletedBytesByPosition = new TreeMap<>();
     private long deletedMailboxBytes;
     private @Nullable RetentionSweep sweep;
@@ -64,7 +68,10 @@ final class RetentionSchedule {
         // The budget is judged only after a sweep, because expired rows count until they are deleted.
         boolean budgetNeedsSweep =
                 getRetainedBytes(shard) > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;
-        if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep)) {
+        boolean hasGuards = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+mayHavePendingReturns |= !hasGuards;
+if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep || (hasGuards && mayHavePendingReturns))) {
+mayHavePendingReturns = !hasGuards;
             sweep = new RetentionSweep(windowMs);
             sweptHorizonPosition = shard.getHorizonPosition();
         }

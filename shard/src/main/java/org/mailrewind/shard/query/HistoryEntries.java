@@ -14,6 +14,7 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImage;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
@@ -51,7 +52,7 @@ final class HistoryEntries {
                 .setVerb(Verbs.getName(verb))
                 .setClientAddress(ClientAddresses.format(record.getClientAddress()))
                 .setOperationId(record.getOperationId())
-                .setDescription(describe(verb, changeCount[0]))
+                .setDescription(describe(verb, changeCount[0]) + describeReturns(record))
                 .addAllEmailIds(emailIds)
                 .build();
     }
@@ -168,6 +169,13 @@ final class HistoryEntries {
             case FLAG_OPERATION_REPLACE, UNRECOGNIZED -> "";
         };
         return sign + "FLAGS " + formatFlags(setFlags.getFlags());
+    }
+
+    private static String describeReturns(HistoryRecord record) {
+        long count = record.getImagesList().stream()
+                .filter(MessageImages::getReturned)
+                .count();
+        return count == 0 ? "" : " (" + count + " protected and returned)";
     }
 
     private static String describeMessages(Verb verb) {

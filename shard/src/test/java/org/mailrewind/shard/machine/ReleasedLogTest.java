@@ -30,7 +30,7 @@ import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Family;
 
 /**
- * Applies logs that releases 0.1.0 and 0.2.0 recorded, and compares every row with those that they wrote. During a rolling upgrade
+ * Applies logs that releases 0.1.0 to 0.3.0 recorded, and compares every row with those that they wrote. During a rolling upgrade
  * both releases apply one log, so any difference, even in the text of a follow-up notice, makes replicas diverge.
  * Never regenerate the files: make the change depend on the feature level.
  *

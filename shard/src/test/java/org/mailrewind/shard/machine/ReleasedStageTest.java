@@ -34,7 +34,6 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.shard.proto.Command;
-import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMessage;
@@ -66,11 +65,9 @@ class ReleasedStageTest extends ShardFixture {
     }
 
     @Test
-    void cutoverThatExceedsOneCommandWaitsForTheUpgrade() {
+    void cutoverWaitsForTheUpgrade() {
         shard.deliverMany(10, "Junk");
-        assertThat(CutoverApplier.createCommand(1, List.of(new ManualCommit(shard, "keep;", 0).buildPart()))
-                        .hasCutovers())
-                .isTrue();
+        assertThat(new ManualCommit(shard, "keep;", 2048).buildPart()).isNull();
         shard.deliverMany(2100, "Junk");
         ManualCommit commit = new ManualCommit(shard, "keep;", 2048);
         assertThat(commit.buildPart()).isNull();

@@ -822,15 +822,6 @@ class ReturnFoldersTest extends UndoFixture {
         return request;
     }
 
-    private void emptyFolder(String name) {
-        call(Requests.addFlags(selectAll(name), "\\Seen", "\\Deleted"));
-        call(Requests.expunge(selectAll(name)));
-    }
-
-    private Selection.Builder selectAll(String folder) {
-        return Requests.select(getFolderId(folder), UidSet.ALL);
-    }
-
     private List<ChangeRecord> listFollowUpRecords() {
         return readMailbox(ADDRESS, mailbox -> mailbox.getFollowUps(1).listRecords());
     }

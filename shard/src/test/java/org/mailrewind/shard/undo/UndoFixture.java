@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.EmailContent;
@@ -22,6 +23,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
@@ -154,6 +156,15 @@ abstract class UndoFixture {
                             .forEach(header -> messages.add(folder.getName() + ": " + header.findText("Subject"))));
             return messages.stream().sorted().toList();
         });
+    }
+
+    void emptyFolder(String name) {
+        call(Requests.addFlags(selectAll(name), "\\Seen", "\\Deleted"));
+        call(Requests.expunge(selectAll(name)));
+    }
+
+    Selection.Builder selectAll(String folder) {
+        return Requests.select(getFolderId(folder), UidSet.ALL);
     }
 
     long getFolderId(String name) {

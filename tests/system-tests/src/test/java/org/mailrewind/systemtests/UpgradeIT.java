@@ -124,9 +124,8 @@ class UpgradeIT {
     }
 
     @Test
-    void undoOfThePreviousReleaseCommitsAcrossTheRiseOfTheFeatureLevel() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_1, SHAPE);
-                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+    void undoOfThePreviousReleaseCommitsOnlyAfterTheRiseAndAnotherReplay() throws Exception {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_1, SHAPE)) {
             String small = cluster.createMailbox();
             String large = cluster.createMailbox();
             String incident = cluster.setFilter("require \"imap4flags\"; addflag \"$Wrong\"; keep;");
@@ -139,13 +138,19 @@ class UpgradeIT {
             cluster.useCurrentRelease();
             cluster.run("cluster", "restart", "storage1", "storage2", "storage3");
 
-            Future<JsonNode> commit = executor.submit(() -> cluster.run("undo", "commit", "--revision", "2"));
-            TestCluster.waitUntil("the small mailbox is cut over", () -> commit.isDone() || isRepaired(cluster, small));
-            assertThat(commit).isNotDone();
-            assertThat(isRepaired(cluster, large)).isFalse();
-            cluster.run("cluster", "restart", "frontend1");
-            commit.get();
+            assertThat(cluster.execute("--retry-timeout", "1s", "undo", "commit", "--revision", "2")
+                            .stderr())
+                    .contains("no commit can start until the cluster's upgrade has finished");
 
+            cluster.run("cluster", "restart", "frontend1");
+            cluster.waitUntilUpgraded();
+            assertThat(cluster.execute("undo", "commit", "--revision", "2").stderr())
+                    .contains("run `undo replay`");
+            assertThat(isRepaired(cluster, small)).isFalse();
+            cluster.run("undo", "replay");
+            cluster.run("undo", "commit", "--revision", "2");
+
+            assertThat(isRepaired(cluster, small)).isTrue();
             assertThat(isRepaired(cluster, large)).isTrue();
             cluster.run("undo", "verify");
         }

@@ -28,11 +28,6 @@ public final class CutoverApplier {
 
     /** Returns the command whose result has one outcome for each of {@code parts}. */
     public static UndoCommand createCommand(long undo, List<CutoverPart> parts) {
-        if (parts.stream().allMatch(CutoverPart::hasReleased)) {
-            CutoverBatch.Builder batch = CutoverBatch.newBuilder().setUndo(undo);
-            parts.forEach(part -> batch.addCutovers(part.getReleased()));
-            return UndoCommand.newBuilder().setCutovers(batch).build();
-        }
         return UndoCommand.newBuilder()
                 .setParts(CutoverParts.newBuilder()
                         .setUndo(undo)
@@ -53,9 +48,13 @@ public final class CutoverApplier {
                 continue;
             }
             if (part.hasReleased()) {
-                // It was built just before the feature level rose.
+                // An earlier release built it just before the feature level rose to 2 or 3.
                 outcomes.addAll(ReleasedCutoverApplier.applyBatch(
-                        createCommand(undo, List.of(part)).getCutovers(), transaction));
+                        CutoverBatch.newBuilder()
+                                .setUndo(undo)
+                                .addCutovers(part.getReleased())
+                                .build(),
+                        transaction));
                 continue;
             }
             PartApplier.Result result = transaction.applyPart(new MailboxId(part.getMailbox()), undo, part.getData());

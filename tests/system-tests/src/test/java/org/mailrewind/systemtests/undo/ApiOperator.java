@@ -36,6 +36,12 @@ final class ApiOperator {
         return status;
     }
 
+    /** Starts the open undo's commit, pauses it at once, and returns its status. */
+    JsonNode startAndPauseCommit() throws IOException, InterruptedException {
+        admin.post(Resource.of("undo", "commit"), JSON.createObjectNode());
+        return admin.post(Resource.of("undo", "pause"), JSON.createObjectNode());
+    }
+
     JsonNode listVerbs(String address) throws IOException, InterruptedException {
         return admin.getAllPages(Resource.of("mailboxes", address, "history"), "verbs")
                 .required("verbs");

@@ -92,7 +92,7 @@ class UndoRulesIT extends UserFixture {
         deliverWithFilter(JUNK);
         user.runCommands("SELECT Junk", "COPY 1 Trash", ADD_DELETED, EXPUNGE);
         repairFilter(INBOX);
-        checkResult(List.of("INBOX mail", "Trash mail"), RESTORED);
+        checkResult(List.of("INBOX mail"), "moved, delete-overridden*");
     }
 
     @Test
@@ -352,6 +352,18 @@ class UndoRulesIT extends UserFixture {
         assertThat(notices).hasSize(2);
         assertThat(notices.getLast().listRecords()).containsExactlyInAnyOrder(RESTORED, "moved, delete-overridden*");
         assertThat(notices.getLast().text()).contains("\"deleted\"", "\"trashed\"");
+        CLUSTER.run("undo", "verify");
+    }
+
+    @Test
+    void moveByCopyThatSpansTheCutoverLeavesOneMessage() throws Exception {
+        deliverWithFilter(JUNK);
+        user.runCommands("SELECT Junk", "UID COPY 1 Archive");
+        repairFilter(INBOX);
+
+        user.runCommands("UID STORE 1 +FLAGS (\\Deleted)", "UID EXPUNGE 1");
+
+        assertThat(user.describeMessages()).containsExactly("Archive mail");
         CLUSTER.run("undo", "verify");
     }
 
