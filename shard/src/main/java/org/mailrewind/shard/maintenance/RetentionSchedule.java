@@ -1,11 +1,11 @@
 package org.mailrewind.shard.maintenance;
 
-import org.mailrewind.model.FeatureLevel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Reclaim;
@@ -34,9 +34,9 @@ final class RetentionSchedule {
     private long nextSweepMs;
     private long sweptHorizonPosition;
     /** The shard has been below feature level 4 since the last sweep at that level began. */
-private boolean mayHavePendingReturns;
+    private boolean mayHavePendingReturns;
 
-private long nextMeasurementMs;
+    private long nextMeasurementMs;
     private SortedMap<Long, Long> deletedBytesByPosition = new TreeMap<>();
     private long deletedMailboxBytes;
     private @Nullable RetentionSweep sweep;
@@ -69,9 +69,9 @@ private long nextMeasurementMs;
         boolean budgetNeedsSweep =
                 getRetainedBytes(shard) > budgetBytes && shard.getHorizonPosition() > sweptHorizonPosition;
         boolean hasGuards = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
-mayHavePendingReturns |= !hasGuards;
-if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep || (hasGuards && mayHavePendingReturns))) {
-mayHavePendingReturns = !hasGuards;
+        mayHavePendingReturns |= !hasGuards;
+        if (sweep == null && (nowMs >= nextSweepMs || budgetNeedsSweep || (hasGuards && mayHavePendingReturns))) {
+            mayHavePendingReturns = !hasGuards;
             sweep = new RetentionSweep(windowMs);
             sweptHorizonPosition = shard.getHorizonPosition();
         }

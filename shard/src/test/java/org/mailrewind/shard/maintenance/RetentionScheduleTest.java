@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.PendingReturn;
 import org.mailrewind.model.proto.Subscribe;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.machine.TestShardFiles;
@@ -28,6 +30,7 @@ import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredOperation;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.legacy.ReturnFolderTable;
 
 class RetentionScheduleTest {
     private static final MailboxId MAILBOX = new MailboxId(1);
@@ -67,6 +70,30 @@ class RetentionScheduleTest {
                 runSchedule(shard);
             }
             assertThat(shard.isOverBudget()).isFalse();
+        }
+    }
+
+    @Test
+    void riseToLevel4StartsOneSweepOfThePendingReturns(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
+            shard.raiseFeatureLevel(FeatureLevel.RELEASE_0_3);
+            shard.createMailbox(new StoredAccount(MAILBOX, ADDRESS, "", "", 0), 0);
+            new ReturnFolderTable(shard.findMailboxWriter(MAILBOX))
+                    .putRow(
+                            MessageId.of(1, 0),
+                            PendingReturn.newBuilder()
+                                    .setEmailId(1)
+                                    .setGroupId(1)
+                                    .build());
+            assertThat(schedule.planNextCommand(shard, 0)).isNull();
+
+            shard.raiseFeatureLevel(FeatureLevel.RELEASE_0_4);
+
+            assertThat(schedule.planNextCommand(shard, 0).getReclaim().getCandidatesList())
+                    .hasSize(2);
+            assertThat(schedule.planNextCommand(shard, 0)).isNull();
         }
     }
 
