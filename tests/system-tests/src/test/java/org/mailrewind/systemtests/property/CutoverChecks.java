@@ -1,9 +1,8 @@
 package org.mailrewind.systemtests.property;
 
-import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
 import static org.mailrewind.systemtests.property.Checker.MESSAGE_COUNT_IS_BOUNDED;
 import static org.mailrewind.systemtests.property.Checker.NOTICE_LISTS_EVERY_DIFFERENCE;
-import static org.mailrewind.systemtests.property.Checker.SHOWN_MESSAGE_SURVIVES;
+import static org.mailrewind.systemtests.property.Checker.NO_EMAIL_IS_LOST;
 import static org.mailrewind.systemtests.property.Checker.TIMELINE_NEVER_REGRESSES;
 
 import java.util.ArrayList;
@@ -26,8 +25,9 @@ import org.mailrewind.systemtests.reference.Change;
 import org.mailrewind.systemtests.reference.Contents;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.systemtests.reference.Outcome;
 import org.mailrewind.systemtests.reference.Placement;
-import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
+import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Repair;
 import org.mailrewind.systemtests.reference.Verb;
 
@@ -50,34 +50,26 @@ final class CutoverChecks {
                 ? mailbox.readNotice(cutoverPosition)
                 : NoticeRecords.of(repair.undo(), List.of(), List.of());
         // What a deleted mailbox had is lost if it does not return with the mailbox.
-        boolean isRestored = wasDeleted && !mailbox.model.isDeleted() && mailbox.model.getRulesVersion() >= 3;
+        boolean isRestored = wasDeleted && !mailbox.model.isDeleted();
         Contents expectedBefore = isRestored ? knownToClients.contents().subtract(after.contents()) : before.contents();
         checkNoticeListsEveryDifference(notice, expectedBefore, after.contents(), cutoverPosition);
         notice.checkEqualsModel(repair.undo(), outcome, "the notice");
         UidChecker.checkCutover(before, after);
         if (!mailbox.model.isDeleted()) {
-            List<Entry> effectiveVerbs = mailbox.model.listEffectiveVerbs();
-            checkShownMessagesSurvive(effectiveVerbs, after.contents());
-            checkDeliveriesSurvive(mailbox, effectiveVerbs, after.contents());
+            checkEmailsSurvive(mailbox, after.contents());
             checkMessageCounts(mailbox, after.contents());
             checkSessionsReachNewTimeline(mailbox, before, after);
         }
         knownToClients.contents().messages().forEach((key, from) -> {
             Placement to = after.contents().messages().get(key);
-            boolean isSeen = mailbox.model.mayHaveBecomeUnseen(key)
-                    ? knownToClients.seenMessages().contains(key)
-                    : mailbox.model.isSeen(key);
-            if (to != null && !to.folder().equals(from.folder()) && (isSeen || mailbox.model.getRulesVersion() >= 2)) {
+            if (to != null && !to.folder().equals(from.folder())) {
                 mailbox.forwards.add(knownToClients.uids().get(key), new Forward(key, from.folder(), repair.undo()));
-                if (mailbox.model.getRulesVersion() < 3
-                        || (from.flags().contains(Placement.DELETED)
-                                && to.flags().contains(Placement.DELETED))) {
+                if (from.hasFlag(Placement.DELETED) && to.hasFlag(Placement.DELETED)) {
                     mailbox.forwards.markDeleted(knownToClients.uids().get(key));
                 }
             } else if (to == null
                     && !mailbox.model.isDeleted()
-                    && knownToClients.seenMessages().contains(key)
-                    && mailbox.model.getRulesVersion() >= 3) {
+                    && knownToClients.seenMessages().contains(key)) {
                 mailbox.forwards.addRemoved(knownToClients.uids().get(key));
             }
         });
@@ -98,56 +90,25 @@ final class CutoverChecks {
                 "the notice");
     }
 
-    /** Invariant 4, per message: only a surplus one may be missing, and then its email's other messages replace it. */
-    private static void checkShownMessagesSurvive(List<Entry> effectiveVerbs, Contents contents) {
-        Map<MessageKey, Long> requiredEmailIds = new HashMap<>();
-        Set<Long> multiTargetEmailIds = new HashSet<>();
-        Set<MessageKey> removedAsSurplus = new HashSet<>();
-        for (Entry entry : effectiveVerbs) {
-            if (entry.verb() instanceof Verb.Deliver deliver
-                    && deliver.liveOrdinals().size() > 1) {
-                multiTargetEmailIds.add(deliver.firstEmailId() != 0 ? deliver.firstEmailId() : entry.position());
-            } else if (entry.verb() instanceof Verb.Cutover cutover) {
-                requiredEmailIds.keySet().stream()
-                        .filter(key -> multiTargetEmailIds.contains(key.position())
-                                && !cutover.liveMessages().contains(key))
-                        .forEach(removedAsSurplus::add);
+    /** Each filed or shown email has a message with its bytes, unless a later verb in force removed such a message. */
+    private static void checkEmailsSurvive(MailboxUnderTest mailbox, Contents contents) {
+        ReferenceMailbox model = mailbox.model;
+        Set<Long> missingContentIds = new HashSet<>();
+        for (Entry entry : model.listEffectiveVerbs()) {
+            if (entry.verb() instanceof Verb.Deliver && !model.isDiscarded(entry.position())) {
+                missingContentIds.add(entry.position());
             } else if (entry.verb() instanceof Verb.Fetch) {
-                entry.messages().forEach(named -> removedAsSurplus.remove(named.key()));
-                entry.messages().forEach(named -> requiredEmailIds.put(named.key(), named.emailId()));
-            } else if (entry.verb() instanceof Verb.FollowUp(MessageKey previousNotice)) {
-                requiredEmailIds.remove(previousNotice);
-            } else if (removesMessages(entry)) {
-                for (Entry.Named named : entry.messages()) {
-                    requiredEmailIds.remove(named.key());
-                    removedAsSurplus.forEach(key -> requiredEmailIds.remove(key, named.emailId()));
-                }
+                entry.messages().forEach(named -> missingContentIds.add(model.getContentId(named.emailId())));
+            } else if (entry.verb() instanceof Verb.FollowUp(MessageKey previous) && previous != null) {
+                missingContentIds.remove(previous.position());
+            } else if (entry.verb().isRemoval()) {
+                entry.messages().forEach(named -> missingContentIds.remove(model.getContentId(named.emailId())));
             }
         }
-        requiredEmailIds.forEach((key, emailId) -> {
-            Placement placement = contents.messages().get(key);
-            boolean mayBeSurplus = multiTargetEmailIds.contains(key.position())
-                    && contents.messages().values().stream().anyMatch(other -> other.emailId() == emailId);
-            SHOWN_MESSAGE_SURVIVES.check(
-                    placement != null ? placement.emailId() == emailId : mayBeSurplus,
-                    () -> "message " + key + " is " + placement);
-        });
-    }
-
-    /** Only a filter's discard or a verb that named the email may leave a delivered email without a message. */
-    private static void checkDeliveriesSurvive(
-            MailboxUnderTest mailbox, List<Entry> effectiveVerbs, Contents contents) {
-        Set<Long> missingEmailIds = new HashSet<>();
-        for (Entry entry : effectiveVerbs) {
-            if (entry.verb() instanceof Verb.Deliver deliver && deliver.firstEmailId() == 0) {
-                missingEmailIds.add(entry.position());
-            } else if (removesMessages(entry)) {
-                entry.messages().forEach(named -> missingEmailIds.remove(named.emailId()));
-            }
-        }
-        contents.messages().values().forEach(message -> missingEmailIds.remove(message.emailId()));
-        missingEmailIds.removeIf(mailbox.model::isDiscarded);
-        DELIVERY_HAPPENS_ONCE.checkEqual(missingEmailIds, Set.of(), "lost emails");
+        contents.messages()
+                .values()
+                .forEach(message -> missingContentIds.remove(model.getContentId(message.emailId())));
+        NO_EMAIL_IS_LOST.checkEqual(missingContentIds, Set.of(), "lost emails");
     }
 
     private static void checkMessageCounts(MailboxUnderTest mailbox, Contents contents) {
@@ -234,10 +195,5 @@ final class CutoverChecks {
                 .forEach((uid, key) -> flagsByUid.put(
                         uid, observation.contents().messages().get(key).flags()));
         return flagsByUid;
-    }
-
-    private static boolean removesMessages(Entry entry) {
-        Verb verb = entry.verb();
-        return verb instanceof Verb.Expunge || verb instanceof Verb.DeleteFolder || verb instanceof Verb.Purge;
     }
 }

@@ -31,6 +31,10 @@ final class Forwards {
         allForwards.put(retiredUid, forward);
     }
 
+    long getLastUndo() {
+        return lastUndo;
+    }
+
     void recordCutover(long undo) {
         lastUndo = undo;
     }

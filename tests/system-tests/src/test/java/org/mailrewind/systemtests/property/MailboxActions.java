@@ -4,7 +4,6 @@ import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURV
 import static org.mailrewind.systemtests.property.Checker.DELIVERY_HAPPENS_ONCE;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,26 +18,14 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UidSet;
-import org.mailrewind.client.proto.AppendEmail;
-import org.mailrewind.client.proto.CreateFolderRequest;
-import org.mailrewind.client.proto.DeleteFolderRequest;
-import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.EmailContent;
-import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FailureCode;
-import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MessageInfo;
-import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.Selection;
-import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.SubscribeRequest;
-import org.mailrewind.client.proto.TransferMessages;
-import org.mailrewind.model.Flags;
-import org.mailrewind.model.proto.Envelope;
-import org.mailrewind.model.proto.FlagOperation;
-import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
@@ -46,7 +33,6 @@ import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
-import org.mailrewind.systemtests.reference.PendingReturns;
 import org.mailrewind.systemtests.reference.Placement;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Verb;
@@ -120,7 +106,7 @@ final class MailboxActions {
         boolean isDuplicate = firstId != 0 && !model.isDiscarded(firstId);
         mailbox.compareAfter(() -> {
             long emailId = model.deliverEmail(
-                    firstId, new Filter.Header(category, email.getThread()), active.version(), active.filter());
+                    firstId, email, new Filter.Header(category, email.getThread()), active.version(), active.filter());
             DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getEmailId(), emailId, "the email id");
             DELIVERY_HAPPENS_ONCE.checkEqual(delivered.getDuplicate(), isDuplicate, "whether it is a duplicate");
             deliveredEmailIds.put(email, emailId);
@@ -144,21 +130,14 @@ final class MailboxActions {
     }
 
     private MailboxRequest.Builder createDelivery(Email email, int category) {
-        return createRequest()
-                .setDeliver(DeliverEmail.newBuilder()
-                        .setEnvelope(Envelope.newBuilder()
-                                .setSender("sender@example.org")
-                                .setRecipient(mailbox.address))
-                        .setContent(createContent(new Email(email.number(), category)))
-                        .setFingerprint(ByteString.copyFromUtf8(email.toString())));
+        return Requests.createDelivery(
+                        mailbox.address, createContent(new Email(email.number(), category)), email.toString())
+                .setClientAddress(client);
     }
 
     void appendEmail(Email email, String folder, Set<String> flags) {
-        var request = createRequest()
-                .setAppend(AppendEmail.newBuilder()
-                        .setFolder(folder)
-                        .setFlags(Flags.parse(flags))
-                        .setContent(createContent(email)));
+        var request = Requests.createAppend(new Verb.Append(folder, flags), createContent(email))
+                .setClientAddress(client);
         if (!model.hasFolder(folder)) {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
             return;
@@ -171,10 +150,11 @@ final class MailboxActions {
             }
         });
         var verb = new Verb.Append(folder, Placement.normalizeFlags(flags));
-        boolean hasSource = sources.size() == 1
-                && (model.getRulesVersion() < 3 || sources.getFirst().bodyShown());
-        execute(request, verb, hasSource ? sources : List.of());
-        emailsById.put(model.getHistory().getLast().position(), email);
+        boolean hasSource =
+                sources.size() == 1 && model.isBodyShown(sources.getFirst().key());
+        mailbox.call(request);
+        mailbox.compareAfter(
+                () -> emailsById.put(model.appendEmail(client, verb, email, hasSource ? sources : List.of()), email));
     }
 
     void fetchMessages(UidSelection selection, boolean includeBody) {
@@ -185,11 +165,7 @@ final class MailboxActions {
         if (folder == null) {
             return;
         }
-        List<MessageInfo> messages = mailbox.call(createRequest()
-                        .setFetchMessages(FetchMessages.newBuilder()
-                                .setFolderId(selection.folderId())
-                                .setUids(toUidSet(selection.uids()).toProto())
-                                .setShow(includeBody ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)))
+        List<MessageInfo> messages = mailbox.call(createRequest(new Verb.Fetch(includeBody), selection))
                 .getMessages()
                 .getMessagesList();
         mailbox.compareAfter(() -> model.showMessages(client, List.copyOf(present.values()), includeBody));
@@ -203,14 +179,12 @@ final class MailboxActions {
 
     void storeFlags(UidSelection selection, Verb.FlagOperation operation, Set<String> flags, boolean afterBodyFetch) {
         List<Resolved> messages = resolveUids(selection);
-        boolean bodyFetched = afterBodyFetch && messages.size() == 1 && model.getRulesVersion() >= 2;
-        var request = StoreFlags.newBuilder()
-                .setBodyFetched(bodyFetched)
-                .setSelection(toProto(selection))
-                .setOperation(FlagOperation.valueOf("FLAG_OPERATION_" + operation))
-                .setFlags(Flags.parse(flags));
+        boolean bodyFetched = afterBodyFetch
+                && messages.size() == 1
+                && mailbox.shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
+        var request = createRequest(new Verb.SetFlags(operation, flags, bodyFetched), selection);
         var verb = new Verb.SetFlags(operation, Placement.normalizeFlags(flags), bodyFetched);
-        executeOnMessages(createRequest().setStoreFlags(request), verb, selection, messages);
+        executeOnMessages(request, verb, selection, messages);
     }
 
     /** Adds {@code flags} to the folder's selected messages that have not changed since the first of them did. */
@@ -227,39 +201,29 @@ final class MailboxActions {
         long modseq = observation.modseqs().get(messages.getFirst().named().key());
         boolean hasModified = messages.removeIf(
                 message -> observation.modseqs().get(message.named().key()) > modseq);
-        var request = StoreFlags.newBuilder()
-                .setSelection(toProto(present))
-                .setUnchangedSince(modseq)
-                .setOperation(FlagOperation.FLAG_OPERATION_ADD)
-                .setFlags(Flags.parse(flags));
-        var verb = new Verb.SetFlags(Verb.FlagOperation.ADD, Placement.normalizeFlags(flags), false, hasModified);
-        executeOnMessages(createRequest().setStoreFlags(request), verb, present, messages);
+        var request = createRequest(new Verb.SetFlags(Verb.FlagOperation.ADD, flags, false), present);
+        request.getStoreFlagsBuilder().setUnchangedSince(modseq);
+        var verb = new Verb.SetFlags(Verb.FlagOperation.ADD, Placement.normalizeFlags(flags), false);
+        executeOnMessages(request, verb, present, messages);
         statistics.add("partly failed conditional writes", hasModified ? 1 : 0);
     }
 
     void transferMessages(UidSelection selection, String destination, boolean isMove) {
-        var transfer =
-                TransferMessages.newBuilder().setSelection(toProto(selection)).setDestination(destination);
-        var request =
-                isMove ? createRequest().setMove(transfer) : createRequest().setCopy(transfer);
+        Verb verb = isMove ? new Verb.Move(destination) : new Verb.Copy(destination);
+        var request = createRequest(verb, selection);
         if (!model.hasFolder(destination)) {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_DESTINATION);
             return;
         }
         Set<MessageKey> existingMessages = model.getContents().messages().keySet();
-        if (guardsForwarding()
-                && selection.uids().stream()
-                        .anyMatch(uid -> mailbox.forwards.refusesTransfer(
-                                new FolderUid(selection.folderId(), uid), existingMessages))) {
+        if (selection.uids().stream()
+                .anyMatch(uid ->
+                        mailbox.forwards.refusesTransfer(new FolderUid(selection.folderId(), uid), existingMessages))) {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_EMAIL);
             statistics.count("refused transfers");
             return;
         }
-        executeOnMessages(
-                request,
-                isMove ? new Verb.Move(destination) : new Verb.Copy(destination),
-                selection,
-                resolveUids(selection));
+        executeOnMessages(request, verb, selection, resolveUids(selection));
     }
 
     /** {@code UID EXPUNGE}, or a plain {@code EXPUNGE} if {@code wholeFolder}. */
@@ -268,18 +232,17 @@ final class MailboxActions {
         Set<Long> presentUids = mailbox.getObservation().listFolder(folder).keySet();
         List<Resolved> messages = resolveUids(
                 wholeFolder ? new UidSelection(folder, presentUids, UidSet.EMPTY, true) : selection,
-                uid -> !guardsForwarding() || mailbox.forwards.isMarkedDeleted(uid));
+                mailbox.forwards::isMarkedDeleted);
         messages.removeIf(
                 message -> !model.findMessage(message.named().key()).flags().contains(Placement.DELETED));
-        var request = ExpungeMessages.newBuilder()
-                .setSelection(toProto(wholeFolder ? new UidSelection(folder, Set.of(), UidSet.EMPTY, true) : selection))
-                .setFirstUid(wholeFolder ? 1 : 0);
-        executeOnMessages(createRequest().setExpunge(request), new Verb.Expunge(), selection, messages);
+        var request = createRequest(
+                new Verb.Expunge(), wholeFolder ? new UidSelection(folder, Set.of(), UidSet.EMPTY, true) : selection);
+        request.getExpungeBuilder().setFirstUid(wholeFolder ? 1 : 0);
+        executeOnMessages(request, new Verb.Expunge(), selection, messages);
     }
 
     void createFolder(String name) {
-        var request =
-                createRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName(name));
+        var request = createRequest(new Verb.CreateFolder(name));
         if (model.hasFolder(name)) {
             mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_ALREADY_EXISTS);
         } else {
@@ -293,9 +256,7 @@ final class MailboxActions {
 
     /** Requires that {@code source} exists and {@code destination} does not. */
     void renameFolder(String source, String destination) {
-        var request = createRequest()
-                .setRenameFolder(
-                        RenameFolderRequest.newBuilder().setSource(source).setDestination(destination));
+        var request = createRequest(new Verb.RenameFolder(source, destination));
         if (!source.equals("INBOX")) {
             renameWithDescendants(request, source, destination);
             return;
@@ -343,22 +304,23 @@ final class MailboxActions {
     }
 
     void deleteFolder(String name) {
-        var request =
-                createRequest().setDeleteFolder(DeleteFolderRequest.newBuilder().setName(name));
+        var request = createRequest(new Verb.DeleteFolder(name));
         List<Named> messages = nameAll(name);
         mailbox.call(request);
-        mailbox.compareAfter(() -> logRemoval(new Verb.DeleteFolder(name), messages));
+        mailbox.compareAfter(
+                () -> checkFollowUps(model.logClientVerb(client, new Verb.DeleteFolder(name), messages), List.of()));
     }
 
     void setSubscription(String name, boolean subscribed) {
-        var request = createRequest()
+        var request = MailboxRequest.newBuilder()
+                .setClientAddress(client)
                 .setSubscribe(SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed));
-        execute(request, new Verb.Subscribe(name, subscribed), List.of());
+        mailbox.call(request);
+        mailbox.compareAfter(() -> model.logClientVerb(client, new Verb.Subscribe(name, subscribed), List.of()));
     }
 
     void checkDeletedMailboxRefusesWrites() {
-        var request =
-                createRequest().setCreateFolder(CreateFolderRequest.newBuilder().setName("Work"));
+        var request = createRequest(new Verb.CreateFolder("Work"));
         mailbox.checkRefusal(request, FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX);
     }
 
@@ -370,15 +332,11 @@ final class MailboxActions {
                 .toList();
     }
 
-    private boolean guardsForwarding() {
-        return model.getRulesVersion() >= 3;
-    }
-
     private List<Resolved> resolveUids(UidSelection selection) {
         return resolveUids(selection, _ -> true);
     }
 
-    /** Returns each message once, in UID order: by its live UID if that is listed at level 3, else by its lowest. */
+    /** Returns each message once, in UID order: by its live UID if that is listed , else by its lowest. */
     private List<Resolved> resolveUids(UidSelection selection, Predicate<FolderUid> isForwarded) {
         long folderId = selection.folderId();
         Map<Long, MessageKey> present = mailbox.getObservation().listFolder(selection.folderId());
@@ -399,7 +357,7 @@ final class MailboxActions {
         Map<MessageKey, Resolved> messages = new LinkedHashMap<>();
         for (long uid : uids) {
             Forward forward = mailbox.forwards.find(folderId, uid);
-            if (forward != null && guardsForwarding() && namedByLiveUid.contains(forward.message())) {
+            if (forward != null && namedByLiveUid.contains(forward.message())) {
                 continue;
             }
             MessageKey key = forward != null ? forward.message() : present.get(uid);
@@ -421,22 +379,15 @@ final class MailboxActions {
         return new ArrayList<>(messages.values());
     }
 
-    private void execute(MailboxRequest.Builder request, Verb verb, List<Named> messages) {
-        mailbox.call(request);
-        mailbox.compareAfter(() -> model.logClientVerb(client, verb, messages));
-    }
-
     private void executeOnMessages(
             MailboxRequest.Builder request, Verb verb, UidSelection selection, List<Resolved> messages) {
         // A write that names nothing is answered OK or, if its folder is gone, refused.
         boolean isRefused = mailbox.call(request, messages.isEmpty()).hasFailure();
         mailbox.compareAfter(() -> {
             List<Named> named = messages.stream().map(Resolved::named).toList();
-            if (verb instanceof Verb.Expunge) {
-                logRemoval(verb, named);
-            } else if (!messages.isEmpty()) {
+            if (!messages.isEmpty()) {
                 List<Resolved> deletions = new ArrayList<>();
-                for (Resolved message : addsGuardedDeletion(verb) ? messages : List.<Resolved>of()) {
+                for (Resolved message : verb.addsFlag(Placement.DELETED) ? messages : List.<Resolved>of()) {
                     if (message.forwardingUndo() != 0) {
                         deletions.add(message);
                     } else if (!hasDeletedFlag(message)) {
@@ -453,7 +404,7 @@ final class MailboxActions {
                         .forEach(message -> mailbox.forwards.markDeletedByForwarding(message.uid()));
                 checkFollowUps(entry, messages);
             }
-            if (!isRefused && !(verb instanceof Verb.Expunge) && guardsForwarding()) {
+            if (!isRefused && !(verb instanceof Verb.Expunge)) {
                 checkUnforwarded(selection, named);
             }
         });
@@ -469,32 +420,12 @@ final class MailboxActions {
     /** Mirrors the operator's purge of {@code folder} in the model. */
     void logPurge(long operationId, String folder) {
         mailbox.runStep(() -> mailbox.compareAfter(() -> {
-            if (!model.isDeleted() && model.hasFolder(folder)) {
-                checkReturned(model.logRemoval(null, operationId, new Verb.Purge(), nameAll(folder)));
+            if (!model.isDeleted()
+                    && model.hasFolder(folder)
+                    && !nameAll(folder).isEmpty()) {
+                checkFollowUps(model.logOperatorVerb(operationId, new Verb.Purge(), nameAll(folder)), List.of());
             }
         }));
-    }
-
-    private void logRemoval(Verb verb, List<Named> messages) {
-        checkReturned(model.logRemoval(client, 0, verb, messages));
-    }
-
-    private void checkReturned(Map<MessageKey, PendingReturns.Return> returned) {
-        Set<Long> undos = new TreeSet<>();
-        returned.forEach((key, kept) -> {
-            mailbox.forwards.remove(key);
-            addFollowUpRecord(kept.undo(), key, null);
-            undos.add(kept.undo());
-            statistics.count("returns after a cutover");
-        });
-        undos.forEach(this::checkFollowUp);
-    }
-
-    private boolean addsGuardedDeletion(Verb verb) {
-        return guardsForwarding()
-                && verb instanceof Verb.SetFlags setFlags
-                && setFlags.operation() != Verb.FlagOperation.REMOVE
-                && setFlags.flags().contains(Placement.DELETED);
     }
 
     private boolean permitsDeletion(Resolved message, UidSelection selection) {
@@ -509,21 +440,27 @@ final class MailboxActions {
         return model.findMessage(message.named().key()).flags().contains(Placement.DELETED);
     }
 
-    /** Each skipped message is a compensation, which its undo's follow-up notice lists with the earlier ones. */
+    /** Each skipped or returned message is a compensation, which a follow-up notice lists with its undo's earlier ones. */
     private void checkFollowUps(Entry entry, List<Resolved> messages) {
         Set<Long> undos = new TreeSet<>();
-        for (Resolved message : messages) {
-            MessageKey key = message.named().key();
-            if (entry.skipped().contains(key)) {
-                Placement kept = model.findMessage(key);
-                Placement requested =
-                        entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())
-                                ? new Placement(kept.emailId(), destination, kept.flags())
-                                : null;
-                addFollowUpRecord(message.forwardingUndo(), key, requested);
-                undos.add(message.forwardingUndo());
-            }
+        Set<MessageKey> keys = new TreeSet<>(entry.skipped());
+        keys.addAll(model.getReturnedMessages());
+        for (MessageKey key : keys) {
+            long undo = messages.stream()
+                    .filter(message ->
+                            message.named().key().equals(key) && message.named().isForwarded())
+                    .mapToLong(Resolved::forwardingUndo)
+                    .findFirst()
+                    .orElse(mailbox.forwards.getLastUndo());
+            Placement kept = model.findMessage(key);
+            Placement requested =
+                    entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())
+                            ? new Placement(kept.emailId(), destination, kept.flags())
+                            : null;
+            addFollowUpRecord(undo, key, requested);
+            undos.add(undo);
         }
+        statistics.add("returns after a cutover", model.getReturnedMessages().size());
         undos.forEach(this::checkFollowUp);
     }
 
@@ -576,10 +513,11 @@ final class MailboxActions {
                 .map(name -> observation.folders().get(name).highestModseq())
                 .orElse(Long.MAX_VALUE);
         Selection.Builder proto = Selection.newBuilder();
-        if (guardsForwarding() && !selection.unlistedRange().isEmpty()) {
+        boolean isAtLevel3 = mailbox.shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+        if (isAtLevel3 && !selection.unlistedRange().isEmpty()) {
             proto.setSpannedUids(selection.unlistedRange().toProto());
         }
-        if (guardsForwarding() && selection.copied()) {
+        if (isAtLevel3 && selection.copied()) {
             proto.setCopiedUids(toUidSet(selection.uids()).toProto());
         }
         return proto.setFolderId(selection.folderId())
@@ -589,8 +527,13 @@ final class MailboxActions {
                 .build();
     }
 
-    private MailboxRequest.Builder createRequest() {
-        return MailboxRequest.newBuilder().setClientAddress(client);
+    private MailboxRequest.Builder createRequest(Verb verb, UidSelection selection) {
+        return Requests.createRequest(verb, toProto(selection)).setClientAddress(client);
+    }
+
+    private MailboxRequest.Builder createRequest(Verb folderVerb) {
+        return Requests.createRequest(folderVerb, Selection.getDefaultInstance())
+                .setClientAddress(client);
     }
 
     private static UidSet toUidSet(Set<Long> uids) {
@@ -598,9 +541,6 @@ final class MailboxActions {
     }
 
     private static EmailContent createContent(Email email) {
-        ByteString data = ByteString.copyFromUtf8("Message-ID: <" + email.number() + "@example.org>\r\nSubject: Email "
-                + email.number() + "\r\nX-Thread: " + email.getThread() + "\r\nX-Category: " + email.category()
-                + "\r\n\r\nText\r\n");
-        return EmailContent.newBuilder().setData(data).setSizeBytes(data.size()).build();
+        return Requests.createContent(email.number(), new Filter.Header(email.category(), email.getThread()), "Text");
     }
 }

@@ -22,7 +22,6 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.reference.Verb;
@@ -32,7 +31,7 @@ import org.mailrewind.systemtests.reference.Verb;
  * specification leaves their values open.
  */
 final class MailboxUnderTest {
-    private record LoggedVerb(Entry.Stamp stamp, String action) {}
+    private record LoggedVerb(long position, String action) {}
 
     final String address;
     final MailboxId id;
@@ -56,8 +55,8 @@ final class MailboxUnderTest {
         this.address = address;
         id = MailboxId.of(new Address(address));
         model = new ReferenceMailbox(
-                this::takeStamp, disabledRules, shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2));
-        model.setRulesVersion(shard.getFeatureLevel().getNumber());
+                this::takePosition, disabledRules, shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2));
+
         compareAfter(() -> {});
     }
 
@@ -96,7 +95,7 @@ final class MailboxUnderTest {
                     records.add(record);
                     lastPosition = record.getPosition();
                     String action = record.getVerb().getActionCase().name().replace("_", "");
-                    unmatchedVerbs.add(new LoggedVerb(new Entry.Stamp(lastPosition, record.getTimeMs()), action));
+                    unmatchedVerbs.add(new LoggedVerb(lastPosition, action));
                 });
             }
             actual = Observation.read(mailbox);
@@ -133,11 +132,11 @@ final class MailboxUnderTest {
         return shard.call(request.setAddress(address));
     }
 
-    private Entry.Stamp takeStamp(Verb verb) {
+    private long takePosition(Verb verb) {
         LoggedVerb logged = unmatchedVerbs.poll();
         ACKNOWLEDGED_VERB_SURVIVES.check(logged != null, () -> "the history lacks " + verb);
         HISTORY_KEEPS_ORDER.check(
                 logged.action().equalsIgnoreCase(verb.getName()), () -> "the history has " + logged + ", not " + verb);
-        return logged.stamp();
+        return logged.position();
     }
 }

@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.Outcome;
 import org.mailrewind.systemtests.reference.Placement;
-import org.mailrewind.systemtests.reference.ReferenceMailbox.Outcome;
 
 /** The content of a {@code changes.json}, in a form that compares without regard to order. */
 record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges) {

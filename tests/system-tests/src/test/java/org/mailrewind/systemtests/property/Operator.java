@@ -1,16 +1,18 @@
 package org.mailrewind.systemtests.property;
 
+import static org.mailrewind.systemtests.property.Checker.EMPTY_REPAIR_CHANGES_NOTHING;
 import static org.mailrewind.systemtests.property.Checker.RECORDS_EQUAL_MODEL;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.Point;
@@ -20,7 +22,6 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.UpdateAccount;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.systemtests.property.UndoPlan.KnownPoint;
@@ -64,17 +65,27 @@ final class Operator {
     /** Every third point is a time instead, which no verb shares. */
     KnownPoint createSnapshot() {
         if (points.size() % 3 == 2) {
-            shard.advanceTime(1);
-            points.add(new KnownPoint(
-                    Point.newBuilder().setTimeMs(shard.getClockTimeMs()).build(), shard.getPosition()));
-            shard.advanceTime(1);
-            statistics.count("time points");
-            return points.getLast();
+            return createTimePoint();
         }
         String name = "point" + ++snapshotCount;
         shard.call(ControlRequest.newBuilder().setCreateSnapshot(name));
         points.add(new KnownPoint(Point.newBuilder().setSnapshot(name).build(), shard.getPosition()));
         return points.getLast();
+    }
+
+    KnownPoint createTimePoint() {
+        shard.advanceTime(1);
+        points.add(new KnownPoint(
+                Point.newBuilder().setTimeMs(shard.getClockTimeMs()).build(), shard.getPosition()));
+        shard.advanceTime(1);
+        statistics.count("time points");
+        return points.getLast();
+    }
+
+    void createMailbox(String address) {
+        shard.call(ControlRequest.newBuilder()
+                .setCreateMailboxes(CreateMailboxes.newBuilder()
+                        .addAccounts(Account.newBuilder().setAddress(address).setPasswordHash("{PLAIN}password"))));
     }
 
     /** Expires the history before the time {@code point}, and forgets what no undo can use any more. */
@@ -108,17 +119,19 @@ final class Operator {
         points.add(new KnownPoint(point, shard.getPosition()));
     }
 
-    void purgeFolder(String folder, Collection<MailboxActions> allMailboxes) {
+    /** Purges one mailbox, or all if {@code address} is empty, and returns the operation's id. */
+    long purgeFolder(String folder, String address) {
         long operationId = beginOperation();
         var request = ControlRequest.newBuilder()
                 .setPurge(PurgeRequest.newBuilder()
                         .setOperationId(operationId)
                         .setFolder(folder)
+                        .setAddress(address)
                         .setReceivedBeforeMs(Long.MAX_VALUE));
         do {
             request.setPage(shard.call(request).getNextPage());
         } while (!request.getPage().isEmpty());
-        allMailboxes.forEach(actions -> actions.logPurge(operationId, folder));
+        return operationId;
     }
 
     void deleteMailbox(MailboxUnderTest mailbox) {
@@ -134,6 +147,16 @@ final class Operator {
         shard.call(ControlRequest.newBuilder()
                 .setUpdateAccount(
                         UpdateAccount.newBuilder().setAddress(mailbox.address).setQuotaBytes(quotaBytes)));
+    }
+
+    /** Runs a whole undo without the models. */
+    Repair runAndVerifyUndo(UndoPlan plan) {
+        Repair repair = plan.toModel(rewind(plan), activeFilter.version());
+        replay(plan, () -> {});
+        runStep(plan.toDirective(undo), UndoStep.UNDO_STEP_COMMIT, () -> {}, () -> {});
+        EMPTY_REPAIR_CHANGES_NOTHING.checkEqual(
+                verify(plan, () -> {}).getMailboxesChanged(), 0L, "the mailboxes that fail verification");
+        return repair;
     }
 
     /** Opens a new undo, and returns its number. */
@@ -222,8 +245,8 @@ final class Operator {
         }
         long replayStart = start;
         return inScope.stream()
-                .filter(mailbox -> shard.getFeatureLevel() != FeatureLevel.RELEASE_0_1
-                        && mailbox.model.getHistory().stream().allMatch(entry -> entry.position() <= replayStart))
+                .filter(mailbox ->
+                        mailbox.model.getHistory().stream().allMatch(entry -> entry.position() <= replayStart))
                 .toList();
     }
 

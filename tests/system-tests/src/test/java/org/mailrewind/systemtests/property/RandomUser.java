@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.systemtests.property.MailboxActions.Email;
 import org.mailrewind.systemtests.property.MailboxActions.UidSelection;
 import org.mailrewind.systemtests.reference.Verb;
@@ -36,7 +37,6 @@ final class RandomUser {
 
     void setOverQuota(boolean isOverQuota) {
         overQuota = isOverQuota;
-        mailbox.model.setOverQuota(isOverQuota);
     }
 
     /** @param readOnly sends no request that a hold on the mailbox's writes would delay */
@@ -54,14 +54,14 @@ final class RandomUser {
                 actions.fetchMessages(pickSelection(), choices.withPercent(50));
             } else if (choices.withPercent(messageCount < 2 ? 60 : messageCount < 6 ? 20 : 6)) {
                 Email email = pickEmail(20);
-                if (overQuota
-                        && mailbox.model.getRulesVersion() >= 3
-                        && !actions.listDeliveredEmails().contains(email)) {
+                boolean isRepeat = actions.listDeliveredEmails().contains(email);
+                boolean isAtLevel3 = mailbox.shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+                if (overQuota && isAtLevel3 && !isRepeat) {
                     actions.checkFullMailboxRefuses(email, filter);
                     return;
                 }
                 // Earlier releases do not record a repeat's own header.
-                boolean hasOtherHeader = mailbox.model.getRulesVersion() >= 3 && choices.withPercent(30);
+                boolean hasOtherHeader = isRepeat && isAtLevel3 && choices.withPercent(30);
                 actions.deliverEmail(
                         email, hasOtherHeader ? choices.pickBelow(Choices.CATEGORY_COUNT) : email.category(), filter);
             } else if (choices.withPercent(15)) {
@@ -118,7 +118,7 @@ final class RandomUser {
             actions.fetchMessages(selection, true);
         }
         actions.storeFlags(selection, ADD, Set.of("\\Seen"), fetchesBody && choices.withPercent(50));
-        mailbox.shard.advanceTime(choices.pickOne(List.of(0, 1999, 2000)));
+
         if (choices.withPercent(15)) {
             deleteMessages(selection);
         } else if (choices.withPercent(15)) {

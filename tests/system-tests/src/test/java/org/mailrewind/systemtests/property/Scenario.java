@@ -14,10 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.GetHistory;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoTotals;
@@ -47,7 +45,6 @@ final class Scenario {
     private int remainingInterferenceCount;
 
     private boolean expiresHistory;
-    private int earlierLevelUndoCount;
 
     private Scenario(SteppedShard shard, Choices choices, Set<Rule> disabledRules, Statistics statistics) {
         this.shard = shard;
@@ -65,7 +62,8 @@ final class Scenario {
         Choices choices = new Choices(seed);
         int maxInlineChangeCount = choices.pickOne(List.of(0, 2, 256, 256));
         var options = new UndoOptions(1, choices.withPercent(75) ? 64 << 20 : 0, maxInlineChangeCount);
-        FeatureLevel level = choices.withPercent(30) ? FeatureLevel.RELEASE_0_1 : pickUpgradedLevel(choices);
+        FeatureLevel level =
+                choices.withPercent(30) ? choices.pickOne(List.of(FeatureLevel.values())) : FeatureLevel.LATEST;
         try (SteppedShard shard = new SteppedShard(directory, options, level)) {
             Scenario scenario = new Scenario(shard, choices, disabledRules, statistics);
             scenario.expiresHistory = seed < 0;
@@ -87,16 +85,13 @@ final class Scenario {
                 runOperatorAction();
                 runTraffic(7);
             }
-            if (choices.withPercent(repairs.isEmpty() ? 15 : 70)) {
-                finishUpgrade();
-            }
+            finishUpgrade();
             if (expiresHistory) {
                 expireHistory();
             }
             runUndo();
         }
         runTraffic(7);
-        finishUpgrade();
         checkEmptyRepair();
         forEachUser(this::checkHistory);
         checkDeliveriesOnly();
@@ -122,41 +117,31 @@ final class Scenario {
         }
     }
 
-    private static FeatureLevel pickUpgradedLevel(Choices choices) {
-        return choices.withPercent(25) ? FeatureLevel.RELEASE_0_2 : FeatureLevel.LATEST;
-    }
-
-    /** Until then the shard computes undos and forwards UIDs as an earlier release did, under its rules version. */
+    /** Until then the shard logs verbs as an earlier release did, and refuses undos. */
     private void finishUpgrade() {
-        FeatureLevel oldLevel = shard.getFeatureLevel();
-        if (oldLevel != FeatureLevel.LATEST) {
-            statistics.add("version " + oldLevel.getNumber() + " undos", repairs.size() - earlierLevelUndoCount);
-            earlierLevelUndoCount = repairs.size();
-            FeatureLevel level =
-                    oldLevel == FeatureLevel.RELEASE_0_1 ? pickUpgradedLevel(choices) : FeatureLevel.LATEST;
-            shard.setFeatureLevel(level);
-            users.forEach(user -> user.mailbox.model.setRulesVersion(level.getNumber()));
+        if (shard.getFeatureLevel() != FeatureLevel.LATEST) {
+            statistics.count("upgrades");
+            shard.setFeatureLevel(FeatureLevel.LATEST);
             runTraffic(4);
         }
     }
 
     private RandomUser createUser(String address) {
-        shard.call(ControlRequest.newBuilder()
-                .setCreateMailboxes(CreateMailboxes.newBuilder()
-                        .addAccounts(Account.newBuilder().setAddress(address).setPasswordHash("{PLAIN}password"))));
+        operator.createMailbox(address);
         return new RandomUser(new MailboxUnderTest(shard, address, disabledRules), choices, statistics);
     }
 
     private void runOperatorAction() {
         if (choices.withPercent(55)) {
-            operator.activateFilter(pickFilter());
+            // The model tracks the ids of `duplicate` tests as release 0.3.0 and later do.
+            operator.activateFilter(choices.pickFilter(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)));
         } else {
             operator.createSnapshot();
         }
         if (choices.withPercent(20)) {
-            operator.purgeFolder(
-                    choices.pickFolder(),
-                    users.stream().map(user -> user.actions).toList());
+            String folder = choices.pickFolder();
+            long operationId = operator.purgeFolder(folder, "");
+            users.forEach(user -> user.actions.logPurge(operationId, folder));
         }
         MailboxUnderTest mailbox = choices.pickOne(users).mailbox;
         if (choices.withPercent(30) && !mailbox.model.isDeleted()) {
@@ -217,7 +202,7 @@ final class Scenario {
         }
         boolean superseded = choices.withPercent(10);
         if (superseded) {
-            operator.activateFilter(pickFilter());
+            operator.activateFilter(choices.pickFilter(true));
         }
         runTraffic(2);
         if (!superseded && plan.filter() != null && plan.until() == null && choices.withPercent(70)) {
@@ -245,17 +230,12 @@ final class Scenario {
         return new UndoPlan(
                 rewindPoint,
                 scope,
-                choices.withPercent(75) ? pickFilter() : null,
+                choices.withPercent(75) ? choices.pickFilter(true) : null,
                 choices.withPercent(20) ? choices.pickOne(operator.points) : null,
                 choices.withPercent(20) ? choices.pickOne(operator.points) : null,
                 operations,
                 choices.pickSubset(Choices.CLIENTS, 12),
                 List.copyOf(choices.pickSubset(operator.committedRepairs, 25)));
-    }
-
-    /** The model has the tracked ids of rules version 3 only. */
-    private Filter pickFilter() {
-        return choices.pickFilter(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3));
     }
 
     private UndoScope pickScope() {
@@ -333,7 +313,7 @@ final class Scenario {
         RandomUser control = createUser("control@d2");
         repaired.actions.createFolder("Work");
         control.actions.createFolder("Work");
-        operator.activateFilter(pickFilter());
+        operator.activateFilter(choices.pickFilter(true));
         KnownPoint rewindPoint = operator.points.getLast();
         List<Email> emails = new ArrayList<>();
         while (emails.size() < 8) {
@@ -341,7 +321,7 @@ final class Scenario {
             repaired.actions.deliverEmail(emails.getLast(), operator.getActiveFilter());
         }
 
-        Filter filter = pickFilter();
+        Filter filter = choices.pickFilter(true);
         UndoScope scope =
                 UndoScope.newBuilder().addAddresses(repaired.mailbox.address).build();
         UndoPlan plan = UndoPlan.ofFilter(rewindPoint, scope, filter);

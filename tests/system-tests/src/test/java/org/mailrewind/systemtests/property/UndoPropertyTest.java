@@ -1,10 +1,15 @@
 package org.mailrewind.systemtests.property;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,24 +19,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.systemtests.reference.Rule;
+import org.mailrewind.systemtests.steps.Comparison;
+import org.mailrewind.systemtests.steps.Example;
 
 /**
- * Compares the real store with the reference model, and runs every {@link Checker}. The system properties {@code
- * oracle.seed}, {@code oracle.histories} and {@code oracle.threads} select another run.
+ * Compares a real shard with the reference model, and checks the invariants on it. History expires for negative seeds.
+ * The system properties {@code oracle.seed}, {@code oracle.seeds} and {@code oracle.threads} select another run.
  */
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
-    private static final int EXPIRY_SEED_COUNT = 20;
-    private static final int DEFAULT_HISTORY_COUNT = 10_000;
+    /** For each rule, a seed of {@link Comparison#generateHistory} whose result needs it. */
+    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries();
 
-    /**
-     * The search for a history that needs a rule ends at the first one. Seeds are repeatable, but any change to the
-     * generator changes their histories, and the rarest rules matter less than once in 10,000.
-     */
-    private static final int MAX_SEARCHED_HISTORY_COUNT = 150_000;
-
-    private static final long FIRST_SEED = Long.getLong("oracle.seed", 1);
-    private static final long HISTORY_COUNT = Long.getLong("oracle.histories", DEFAULT_HISTORY_COUNT);
+    /** It is among the seeds that {@link #storeMatchesModel} runs with every rule. */
+    private static final long SUPERSEDING_FILTER_SEED = 1;
 
     @AfterAll
     static void checkMemoryIsReleased() {
@@ -41,16 +42,12 @@ final class UndoPropertyTest {
     @Test
     void storeMatchesModel(@TempDir Path directory) {
         Statistics statistics = new Statistics();
-        long seedCount = Math.ceilDiv(HISTORY_COUNT, Scenario.HISTORY_COUNT);
-        System.out.println("Seeds " + FIRST_SEED + " to " + (FIRST_SEED + seedCount - 1));
 
-        Map<Long, Throwable> failures = ScenarioRunner.runSeeds(FIRST_SEED, seedCount, directory, Set.of(), statistics);
+        SeedRunner.runSeeds(
+                selectSeeds(-20, 421), directory, (seed, path) -> Scenario.run(seed, path, Set.of(), statistics));
 
         statistics.getCounts().forEach((event, count) -> System.out.println(event + ": " + count));
-        failures.forEach((seed, failure) -> {
-            throw new AssertionError("Repeat with -Doracle.seed=" + seed + " -Doracle.histories=1", failure);
-        });
-        if (HISTORY_COUNT >= DEFAULT_HISTORY_COUNT) {
+        if (System.getProperty("oracle.seeds") == null) {
             assertThat(statistics.getCounts())
                     .containsKeys(
                             "filtered repeats",
@@ -58,8 +55,9 @@ final class UndoPropertyTest {
                             "forwarded UIDs",
                             "forwarded ranges",
                             "forwarded sequence numbers",
-                            "version 1 undos",
-                            "version 2 undos",
+                            "upgrades",
+                            "expired verbs",
+                            "expired undos",
                             "follow-up notices",
                             "returns after a cutover",
                             "unforwarded UIDs",
@@ -82,28 +80,61 @@ final class UndoPropertyTest {
         }
     }
 
-    /** The model still replays the whole history. */
     @Test
-    void storeMatchesModelWhileHistoryExpires(@TempDir Path directory) {
-        Statistics statistics = new Statistics();
-        ScenarioRunner.runSeeds(-EXPIRY_SEED_COUNT, EXPIRY_SEED_COUNT, directory, Set.of(), statistics)
-                .forEach((seed, failure) -> {
-                    throw new AssertionError("Repeat with -Doracle.seed=" + seed + " -Doracle.histories=1", failure);
-                });
-        assertThat(statistics.getCounts()).containsKeys("expired verbs", "expired undos");
+    void examplesGiveTheirResults(@TempDir Path directory) throws IOException {
+        try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
+            assertThat(Example.readAll()).allSatisfy(example -> example.checkResult(scenario.createMailbox()));
+        }
+    }
+
+    @Test
+    void commandSequencesMatchModel(@TempDir Path directory) {
+        runStepScenarios(directory, StepScenario::compareHistories);
+    }
+
+    @Test
+    void invariantsHold(@TempDir Path directory) {
+        runStepScenarios(directory, StepScenario::checkInvariants);
     }
 
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
     @ParameterizedTest
-    @EnumSource
-    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory, @TempDir Path controlDirectory) {
-        Map<Long, Throwable> failures = ScenarioRunner.runSeeds(
-                1, MAX_SEARCHED_HISTORY_COUNT / Scenario.HISTORY_COUNT, directory, Set.of(rule), new Statistics());
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUPERSEDING_FILTER_RUNS_AGAIN")
+    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
+        List<String> steps = Comparison.generateHistory(HISTORY_SEEDS.get(rule));
+        try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
+            assertThat(scenario.compareWithModel(Set.of()).findMismatch(steps)).isEmpty();
+            assertThat(scenario.compareWithModel(Set.of(rule)).findMismatch(steps))
+                    .withFailMessage(() -> "the generator has changed; pin seed=" + Comparison.findDetectingSeed(rule))
+                    .isPresent();
+        }
+    }
 
-        assertThat(failures.values()).isNotEmpty().hasOnlyElementsOfType(Checker.Violation.class);
-        long failedSeed = failures.keySet().iterator().next();
-        assertThat(ScenarioRunner.runSeeds(failedSeed, 1, controlDirectory, Set.of(), new Statistics()))
-                .as("the same seed with every rule")
-                .isEmpty();
+    /** No step activates a filter during an undo, so this rule needs a {@link Scenario}. */
+    @Test
+    void comparisonFailsWithoutSupersedingFilter(@TempDir Path directory) {
+        assertThatThrownBy(() -> Scenario.run(
+                        SUPERSEDING_FILTER_SEED,
+                        directory,
+                        Set.of(Rule.SUPERSEDING_FILTER_RUNS_AGAIN),
+                        new Statistics()))
+                .isInstanceOf(Checker.Violation.class);
+    }
+
+    private static void runStepScenarios(Path directory, ObjLongConsumer<StepScenario> test) {
+        Statistics statistics = new Statistics();
+        SeedRunner.runSeeds(selectSeeds(-40, 100), directory, (seed, path) -> {
+            try (StepScenario scenario = new StepScenario(path, statistics)) {
+                test.accept(scenario, seed);
+            }
+        });
+        if (System.getProperty("oracle.seeds") == null) {
+            assertThat(statistics.getCounts()).containsKey("expired verbs");
+        }
+    }
+
+    private static LongStream selectSeeds(long defaultFirstSeed, long defaultSeedCount) {
+        long firstSeed = Long.getLong("oracle.seed", defaultFirstSeed);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("oracle.seeds", defaultSeedCount));
     }
 }

@@ -1,7 +1,6 @@
 package org.mailrewind.systemtests.reference;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,56 +9,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client the IP address, for a client verb only
  * @param operationId nonzero for an operator's verb
- * @param serverVersion the latest rules version of the server that logged the verb
- * @param skipped the messages that rule 6 skipped live, filled in when the verb first applies
- * @param lastInGroups for a removal, the messages that were the last of their groups live, each with its group's deleted ones
- * @param successors for a removal, the remaining message that takes over the pending return of a named one
- * @param openedGroup for an opening, the messages that the group of its message had live
+ * @param skipped the messages on which a forwarded {@code \Deleted} had no effect
  */
 public record Entry(
         long position,
-        long timeMs,
         @Nullable String client,
         long operationId,
-        int serverVersion,
         Verb verb,
         List<Named> messages,
-        Set<MessageKey> skipped,
-        Map<MessageKey, List<MessageKey>> lastInGroups,
-        Map<MessageKey, MessageKey> successors,
-        List<MessageKey> openedGroup) {
+        Set<MessageKey> skipped) {
 
-    /**
-     * A verb's reference to a message.
-     *
-     * @param forwardingVersion the rules version of the server that forwarded a retired UID, or zero for a current UID
-     * @param liveFolder the folder that held the message live
-     */
-    public record Named(
-            MessageKey key,
-            long emailId,
-            String observedFolder,
-            boolean bodyShown,
-            int forwardingVersion,
-            String liveFolder) {}
+    /** A verb's reference to a message. */
+    public record Named(MessageKey key, long emailId, String observedFolder, boolean isForwarded) {}
 
-    /** The position and the time that the server gave a verb. */
-    public record Stamp(long position, long timeMs) {}
-
-    /** Rule 12: a forwarded verb keeps the version under which it ran. */
-    int getRulesVersion(int unforwardedVersion) {
-        return messages.stream()
-                .mapToInt(Named::forwardingVersion)
-                .filter(version -> version != 0)
-                .findAny()
-                .orElse(unforwardedVersion);
-    }
-
-    public boolean namesMessage(MessageKey key) {
+    boolean namesMessage(MessageKey key) {
         return messages.stream().anyMatch(named -> named.key().equals(key));
     }
 
     boolean namesOrCreatesMessage(MessageKey key) {
         return key.position() == position || namesMessage(key);
+    }
+
+    /** Returns the email that the verb creates or repeats, or zero. */
+    long getEmailId() {
+        return switch (verb) {
+            case Verb.Deliver deliver when deliver.firstEmailId() != 0 -> deliver.firstEmailId();
+            case Verb.Deliver _, Verb.Append _, Verb.FollowUp _ -> position;
+            case Verb.Cutover(boolean hasNotice) when hasNotice -> position;
+            default -> 0;
+        };
     }
 }

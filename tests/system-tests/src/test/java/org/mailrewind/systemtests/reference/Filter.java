@@ -37,16 +37,16 @@ public record Filter(List<Branch> branches) {
             boolean tracksThread,
             @Nullable String testedFolder) {}
 
-    Result evaluate(Header header, Timeline timeline) {
+    Result evaluate(Header header, Set<String> folders, Set<Integer> trackedThreads) {
         if (header.category() >= branches.size()) {
             return new Result(KEEP, false, null);
         }
         Branch branch = branches.get(header.category());
         String folder = branch.requiredFolder();
-        if (folder != null && !timeline.folders.contains(folder)) {
+        if (folder != null && !folders.contains(folder)) {
             return new Result(KEEP, false, folder);
         }
-        return branch.discardsDuplicates() && timeline.trackingPositionsByThread.containsKey(header.thread())
+        return branch.discardsDuplicates() && trackedThreads.contains(header.thread())
                 ? new Result(List.of(), false, folder)
                 : new Result(branch.targets(), branch.discardsDuplicates(), folder);
     }

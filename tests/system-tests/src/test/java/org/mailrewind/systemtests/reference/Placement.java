@@ -19,6 +19,20 @@ public record Placement(long emailId, String folder, Set<String> flags) {
         return normalized;
     }
 
+    public boolean hasFlag(String flag) {
+        return flags.contains(flag);
+    }
+
+    public boolean isKept() {
+        return !hasFlag(DELETED) && !Folders.DISPOSAL.contains(folder);
+    }
+
+    public Placement withoutFlag(String flag) {
+        Set<String> newFlags = new TreeSet<>(flags);
+        newFlags.remove(flag);
+        return withFlags(newFlags);
+    }
+
     Placement withFolder(String newFolder) {
         return new Placement(emailId, newFolder, flags);
     }

@@ -1,7 +1,8 @@
 package org.mailrewind.systemtests.reference;
 
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A logged action, without the messages that it names. The simple class names are those of the specification. */
@@ -18,7 +19,7 @@ public sealed interface Verb {
      * @param firstEmailId the email that this delivery repeats, or zero
      * @param correctingUndo the undo through which the original tracked the header's thread, or zero
      * @param originalPosition the delivery that tracked that thread on the live timeline, or zero
-     * @param liveOrdinals by folder, filled in when the verb first applies
+     * @param foldersByOrdinal the resulting folders on the live timeline
      */
     record Deliver(
             long firstEmailId,
@@ -29,10 +30,15 @@ public sealed interface Verb {
             Set<String> liveFolders,
             long correctingUndo,
             long originalPosition,
-            Map<String, Integer> liveOrdinals)
+            List<String> foldersByOrdinal)
             implements Verb {}
 
-    record Append(String folder, Set<String> flags) implements Verb {}
+    /** A verb that puts messages into a folder. An {@code Append} transfers only its source, if it names one. */
+    sealed interface Transfer extends Verb {
+        String destination();
+    }
+
+    record Append(String destination, Set<String> flags) implements Transfer {}
 
     record Fetch(boolean includesBody) implements Verb {}
 
@@ -40,24 +46,27 @@ public sealed interface Verb {
      * A change of flags.
      *
      * @param bodyFetched the session had just fetched the body of the one named message
-     * @param split the command selected further messages
      */
-    record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched, boolean split) implements Verb {
-        public SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) {
-            this(operation, flags, bodyFetched, false);
+    record SetFlags(FlagOperation operation, Set<String> flags, boolean bodyFetched) implements Verb {
+        @Override
+        public boolean addsFlag(String flag) {
+            return operation != FlagOperation.REMOVE && flags.contains(flag);
         }
 
-        boolean isOpening() {
-            return bodyFetched
-                    && operation != FlagOperation.REMOVE
-                    && flags.contains(Placement.SEEN)
-                    && !flags.contains(Placement.DELETED);
+        Set<String> applyTo(Set<String> oldFlags) {
+            Set<String> result = new TreeSet<>(operation == FlagOperation.REPLACE ? Set.of() : oldFlags);
+            if (operation == FlagOperation.REMOVE) {
+                result.removeAll(flags);
+            } else {
+                result.addAll(flags);
+            }
+            return result;
         }
     }
 
-    record Copy(String destination) implements Verb {}
+    record Copy(String destination) implements Transfer {}
 
-    record Move(String destination) implements Verb {}
+    record Move(String destination) implements Transfer {}
 
     record Expunge() implements Verb {}
 
@@ -73,25 +82,30 @@ public sealed interface Verb {
 
     record DeleteMailbox() implements Verb {}
 
-    /**
-     * The end of an undo.
-     *
-     * @param returningMessages the return folders on the repaired timeline
-     * @param openedMessages those that it moved and that were opened while displaced on the repaired timeline
-     * @param liveMessages those that the live mailbox had afterwards
-     * @param placedMessages those with a change record that does not remove them
-     */
-    record Cutover(
-            long undo,
-            boolean hasNotice,
-            int rulesVersion,
-            Map<MessageKey, String> returningMessages,
-            Set<MessageKey> openedMessages,
-            Set<MessageKey> liveMessages,
-            Map<MessageKey, Placement> placedMessages)
-            implements Verb {}
+    record Cutover(boolean hasNotice) implements Verb {}
 
     record FollowUp(@Nullable MessageKey previousNotice) implements Verb {}
+
+    default boolean addsFlag(String flag) {
+        return false;
+    }
+
+    default boolean isOpening() {
+        return this instanceof SetFlags setFlags
+                && setFlags.bodyFetched()
+                && addsFlag(Placement.SEEN)
+                && !addsFlag(Placement.DELETED);
+    }
+
+    default boolean isRemoval() {
+        return this instanceof Expunge || this instanceof Purge || this instanceof DeleteFolder;
+    }
+
+    default boolean isDeletion() {
+        return isRemoval()
+                || addsFlag(Placement.DELETED)
+                || (this instanceof Move(String destination) && Folders.DISPOSAL.contains(destination));
+    }
 
     default String getName() {
         return getClass().getSimpleName();

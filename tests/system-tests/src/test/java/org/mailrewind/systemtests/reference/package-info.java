@@ -1,5 +1,6 @@
 /**
- * A naive reference model of docs/design/undo-rules.md. It keeps each mailbox's whole history and replays it from the empty
- * mailbox. It imports nothing from the product, so that a comparison with it is evidence about the product.
+ * The reference model of docs/design/undo-rules.md, ported from tests/undo-model. It replays every family from the empty
+ * mailbox, so a comparison with it also checks the server's choice of families and starts (rules 2 and 3). It imports
+ * nothing from the product.
  */
 package org.mailrewind.systemtests.reference;

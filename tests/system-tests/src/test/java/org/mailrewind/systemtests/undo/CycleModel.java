@@ -3,16 +3,12 @@ package org.mailrewind.systemtests.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.Placement;
@@ -29,7 +25,6 @@ import org.mailrewind.systemtests.undo.ImapUser.Message;
 final class CycleModel {
     private static final String CLIENT = "127.0.0.1";
     private static final Pattern FILTER_VERSION = Pattern.compile("filter version (\\d+)");
-    private static final Pattern RETURN_FLAGS = Pattern.compile("^-FLAGS .*\\\\Deleted");
     private static final Pattern UNDO = Pattern.compile("undo u(\\d+)");
 
     final CycleUser user;
@@ -37,15 +32,14 @@ final class CycleModel {
     private final Set<Long> loggedEmailIds = new HashSet<>();
     private final ReferenceMailbox model;
     private final Set<String> retiredUids = new HashSet<>();
-    private final Queue<JsonNode> remainingEntries = new ArrayDeque<>();
+
     private long position;
-    private long lastStampedPosition;
-    private long timeMs;
+
     private int forwardedWriteCount;
 
     CycleModel(CycleUser user) {
         this.user = user;
-        model = new ReferenceMailbox(this::createStamp, Set.of(), true);
+        model = new ReferenceMailbox(_ -> position, Set.of(), true);
     }
 
     /** Returns the position of the last verb that the model has. */
@@ -59,11 +53,11 @@ final class CycleModel {
 
     /** Applies the verbs of {@code history} that are new, and requires that they are all of the user's actions. */
     void catchUp(JsonNode history, Map<Long, Filter> filtersByVersion, Map<Long, Repair> repairsByUndo) {
-        history.valueStream()
-                .filter(entry -> entry.required("position").asLong() > position)
-                .forEach(remainingEntries::add);
-        while (!remainingEntries.isEmpty()) {
-            applyEntry(readNextEntry(), filtersByVersion, repairsByUndo);
+        for (JsonNode entry : history) {
+            if (entry.required("position").asLong() > position) {
+                position = entry.required("position").asLong();
+                applyEntry(entry, filtersByVersion, repairsByUndo);
+            }
         }
         assertThat(user.writes).as("acknowledged writes without a verb").noneMatch(this::requiresVerb);
         user.writes.clear();
@@ -77,22 +71,6 @@ final class CycleModel {
                         new Placement(message.emailId(), message.folder(), Placement.normalizeFlags(message.flags())))
                 .containsExactlyInAnyOrderElementsOf(
                         model.getContents().messages().values());
-    }
-
-    private JsonNode readNextEntry() {
-        JsonNode entry = remainingEntries.remove();
-        position = entry.required("position").asLong();
-        timeMs = Instant.parse(entry.required("time").asText()).toEpochMilli();
-        return entry;
-    }
-
-    /** A return takes two verbs. The second must be the next one of the history. */
-    private Entry.Stamp createStamp(Verb verb) {
-        if (position == lastStampedPosition) {
-            assertThat(readNextEntry().required("verb").asText()).isEqualTo(verb.getName());
-        }
-        lastStampedPosition = position;
-        return new Entry.Stamp(position, timeMs);
     }
 
     private void applyEntry(JsonNode entry, Map<Long, Filter> filtersByVersion, Map<Long, Repair> repairsByUndo) {
@@ -109,6 +87,7 @@ final class CycleModel {
                 assertThat(user.deliveredCategories).containsKey(emailId);
                 model.deliverEmail(
                         loggedEmailIds.add(emailId) ? 0 : emailId,
+                        emailId,
                         new Filter.Header(user.deliveredCategories.get(emailId), 0),
                         version,
                         filtersByVersion.get(version));
@@ -116,22 +95,17 @@ final class CycleModel {
             case "Fetch" -> model.showMessages(CLIENT, keys, description.startsWith("body"));
             case "Cutover" -> model.cutOver(repairsByUndo.get(Long.valueOf(ImapUser.findGroup(UNDO, description))));
             case "FollowUp" -> model.logFollowUp(Long.parseLong(ImapUser.findGroup(UNDO, description)));
-            default -> {
-                // The user never removes \Deleted, so that begins the return which replaces an Expunge.
-                boolean isReturn = verbName.equals("SetFlags")
-                        && RETURN_FLAGS.matcher(description).find();
-                applyNextWrite(isReturn ? "Expunge" : verbName, keys.getFirst(), isReturn);
-            }
+            default -> applyNextWrite(verbName, keys.getFirst());
         }
     }
 
-    private void applyNextWrite(String verbName, MessageKey key, boolean isReturn) {
+    private void applyNextWrite(String verbName, MessageKey key) {
         Write write = user.writes.remove();
         while (!write.verb().getName().equals(verbName) || write.emailId() != key.position()) {
             assertThat(requiresVerb(write)).as("%s lacks a verb", write).isFalse();
             write = user.writes.remove();
         }
-        // A UID stays retired when rule 3 returns its message to the same folder.
+        // A UID stays retired when rule 4 or 9 returns its message to the same folder.
         String folderUid = write.observedFolder() + " " + write.uid();
         if (!model.findMessage(key).folder().equals(write.observedFolder())) {
             retiredUids.add(folderUid);
@@ -139,15 +113,7 @@ final class CycleModel {
         }
         boolean isForwarded = retiredUids.contains(folderUid);
         var messages = List.of(model.nameMessage(key, write.observedFolder(), isForwarded));
-        if (write.verb() instanceof Verb.Expunge) {
-            assertThat(model.logRemoval(CLIENT, 0, write.verb(), messages).containsKey(key))
-                    .as("whether the model returns the message of %s", write)
-                    .isEqualTo(isReturn);
-            return;
-        }
-        boolean addsDeleted = write.verb() instanceof Verb.SetFlags setFlags
-                && setFlags.operation() != Verb.FlagOperation.REMOVE
-                && setFlags.flags().contains(Placement.DELETED);
+        boolean addsDeleted = write.verb().addsFlag(Placement.DELETED);
         // The user makes no copies, so no forwarded deletion completes a move.
         model.logClientVerb(CLIENT, write.verb(), messages, isForwarded && addsDeleted ? Set.of(key) : Set.of());
     }

@@ -1,0 +1,34 @@
+package org.mailrewind.systemtests.reference;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** The bytes and the family of each email. Any object stands for the bytes, and equal objects for equal bytes. */
+final class Emails {
+    private final Map<Object, Long> firstIdsByContent = new HashMap<>();
+    private final Map<Long, Long> contentIds = new HashMap<>();
+    private final Map<Long, Long> familyIds = new HashMap<>();
+
+    void addEmail(long emailId, Object content) {
+        long contentId = firstIdsByContent.computeIfAbsent(content, _ -> emailId);
+        contentIds.put(emailId, contentId);
+        familyIds.put(emailId, getFamilyId(contentId));
+    }
+
+    void mergeFamilies(long remainingId, long mergedId) {
+        familyIds.replaceAll((_, familyId) -> familyId == mergedId ? remainingId : familyId);
+    }
+
+    /** Returns the first email with the same bytes. An email that was not added, such as a notice, is unique. */
+    long getContentId(long emailId) {
+        return contentIds.getOrDefault(emailId, emailId);
+    }
+
+    long getFamilyId(long emailId) {
+        return familyIds.getOrDefault(emailId, emailId);
+    }
+
+    boolean haveEqualBytes(long emailId, long otherEmailId) {
+        return getContentId(emailId) == getContentId(otherEmailId);
+    }
+}
