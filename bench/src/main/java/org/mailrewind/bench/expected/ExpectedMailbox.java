@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -27,7 +28,7 @@ import org.mailrewind.bench.incident.MailKind;
  * that is used during an undo therefore has a set of candidate states, which later observations narrow.
  */
 public final class ExpectedMailbox implements Serializable {
-    private static final long serialVersionUID = 3;
+    private static final long serialVersionUID = 4;
 
     private final IntArrayList states = new IntArrayList();
     private final IntArrayList kinds = new IntArrayList();
@@ -128,16 +129,39 @@ public final class ExpectedMailbox implements Serializable {
         return projectName;
     }
 
-    /** Rule 8. The user has moved each of the folder's messages there, so none is displaced on either timeline. */
-    public synchronized void deleteProjectFolder() {
+    /** @param onPossibleReturn as for {@link #expunge} */
+    public synchronized void deleteProjectFolder(IntConsumer onPossibleReturn) {
         projectName = null;
         for (int index = 0; index < states.size(); index++) {
             if (getState(index).getLive().folder() == Folder.PROJECT) {
-                apply(
-                        index,
-                        state -> state.addFlag(Folder.PROJECT, Flag.DELETED).expunge());
+                apply(index, state -> state.addFlag(Folder.PROJECT, Flag.DELETED));
+                expunge(index, onPossibleReturn);
             }
         }
+    }
+
+    /** Records an acknowledged expunge. {@code onPossibleReturn} gets {@code index} if a guard may return the message. */
+    public synchronized void expunge(int index, IntConsumer onPossibleReturn) {
+        if (streamCandidates(index).anyMatch(MessageState::isGuardedOnAnyTimeline)) {
+            onPossibleReturn.accept(index);
+            // A live return adds or replaces a follow-up notice.
+            maxNoticeCount += streamCandidates(index)
+                            .map(MessageState::getLive)
+                            .anyMatch(live -> live.isGuarded() && live.hasFlag(Flag.DELETED))
+                    ? 1
+                    : 0;
+        }
+        apply(index, MessageState::expunge);
+    }
+
+    /** Records an acknowledged copy, and the deletion of its source. */
+    public synchronized void moveByCopy(int index, Folder observed, Folder destination) {
+        applyAlternatives(
+                index,
+                undoOpen ? Certainty.UNKNOWN : Certainty.FALSE,
+                (state, spansCutover) -> spansCutover
+                        ? state.moveByCopyAcrossCutover(observed, destination, activeFilter.getOpposite())
+                        : state.moveByCopy(observed, destination));
     }
 
     /** Records the EMAILID that a response carried, which must never change. 0 means that it carried none. */
@@ -176,7 +200,7 @@ public final class ExpectedMailbox implements Serializable {
     }
 
     /** Keeps the candidates that agree with a response. Returns false, and changes nothing, if none does. */
-    public synchronized boolean narrow(int index, Predicate<MessageState.Placement> isObserved) {
+    public synchronized boolean narrow(int index, Predicate<Placement> isObserved) {
         if (hasOneCandidate(index)) {
             return isObserved.test(getState(index).getLive());
         }
@@ -209,7 +233,7 @@ public final class ExpectedMailbox implements Serializable {
         for (int index = 0; index < states.size(); index++) {
             if (hasOneCandidate(index)) {
                 MessageState state = getState(index);
-                mustChange |= !state.cutOver() && state.liveFilter() != activeFilter && state.differsBetweenTimelines();
+                mustChange |= state.isChangedBy(activeFilter);
                 states.set(index, state.finishUndo(activeFilter).pack());
             } else {
                 setCandidates(index, streamCandidates(index).map(state -> state.finishUndo(activeFilter)));

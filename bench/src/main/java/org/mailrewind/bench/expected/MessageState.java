@@ -11,7 +11,7 @@ import org.mailrewind.bench.incident.MailKind;
  * applying each verb to both filters' timelines as it happens gives the result of any later undo without a history.
  *
  * @param liveFilter the filter whose timeline clients see
- * @param bodyShown whether a client has fetched the body since the message was last restored
+ * @param bodyShown whether a client has fetched the body since the message was last restored or returned
  * @param cutOver whether the open undo has cut this message's mailbox over
  * @param uidRetired whether that cutover has retired the UID that the client knows
  */
@@ -22,96 +22,17 @@ public record MessageState(
         boolean bodyShown,
         boolean cutOver,
         boolean uidRetired) {
-    private static final int PLACEMENT_BITS = 13;
+    private static final int PLACEMENT_BITS = 12;
     private static final int LIVE_IS_REPAIRED = 1 << (2 * PLACEMENT_BITS);
     private static final int BODY_SHOWN = LIVE_IS_REPAIRED << 1;
     private static final int CUT_OVER = LIVE_IS_REPAIRED << 2;
     private static final int UID_RETIRED = LIVE_IS_REPAIRED << 3;
 
-    /**
-     * The message on one timeline.
-     *
-     * @param returnFolder see rule 4; usually {@link Folder#NONE}
-     * @param marks what rule 6 has recorded since the last cutover
-     */
-    public record Placement(Folder folder, int flags, Folder returnFolder, int marks) {
-        private static final int OPENED = 1;
-        private static final int GAINED_SEEN = 2;
-        private static final Placement MISSING = new Placement(Folder.NONE);
-
-        private Placement(Folder folder) {
-            this(folder, 0, Folder.NONE, 0);
-        }
-
-        private static Placement unpack(int bits) {
-            return new Placement(
-                    Folder.ofCode(bits & 7), (bits >> 3) & 15, Folder.ofCode((bits >> 7) & 7), (bits >> 10) & 7);
-        }
-
-        private int pack() {
-            return folder.getCode() | flags << 3 | returnFolder.getCode() << 7 | marks << 10;
-        }
-
-        public boolean matches(Folder otherFolder, int otherFlags) {
-            return folder == otherFolder && flags == otherFlags;
-        }
-
-        private boolean hasFlag(Flag flag) {
-            return (flags & flag.getBit()) != 0;
-        }
-
-        private boolean hasMark(int mark) {
-            return (marks & mark) != 0;
-        }
-
-        private Placement withFlags(int newFlags, int newMarks) {
-            return new Placement(folder, newFlags, returnFolder, newMarks);
-        }
-
-        private Placement moveTo(Folder destination, Folder newReturnFolder) {
-            return new Placement(destination, flags, newReturnFolder, marks);
-        }
-
-        private Placement removeFlag(Flag flag) {
-            return withFlags(flags & ~flag.getBit(), flag == Flag.SEEN ? marks & ~GAINED_SEEN : marks);
-        }
-
-        /** Rule 2. */
-        private Placement reinstate() {
-            return folder == Folder.NONE ? new Placement(Folder.JUNK) : this;
-        }
-
-        private boolean isDisplaced(Folder observed) {
-            return folder != observed || returnFolder != Folder.NONE;
-        }
-
-        private boolean isProtected(Folder observed) {
-            return isDisplaced(observed) && observed != Folder.INBOX && !folder.isJunkOrTrash() && !hasMark(OPENED);
-        }
-
-        private Placement fetchBody(Folder observed) {
-            return isDisplaced(observed) ? withFlags(flags, marks & ~GAINED_SEEN) : this;
-        }
-
-        private Placement markOpened() {
-            return new Placement(folder, flags, Folder.NONE, OPENED);
-        }
-
-        /** A Cutover expires the marks, and clears the return folder of a message that it lists. */
-        private Placement cutOver(boolean isListed) {
-            return new Placement(folder, flags, isListed ? Folder.NONE : returnFolder, 0);
-        }
-
-        private Placement keepFromDeletion() {
-            Placement returned = returnFolder == Folder.NONE ? this : moveTo(returnFolder, Folder.NONE);
-            return hasMark(GAINED_SEEN) ? returned.removeFlag(Flag.SEEN) : returned;
-        }
-    }
-
     public static MessageState ofDelivery(MailKind kind, Filter liveFilter) {
+        Placement live = Placement.ofFolder(kind.getFolder(liveFilter));
         return new MessageState(
-                new Placement(kind.getFolder(Filter.FAULTY)),
-                new Placement(kind.getFolder(Filter.REPAIRED)),
+                Placement.ofFolder(kind.getFolder(Filter.FAULTY)).guardIfDisplaced(live),
+                Placement.ofFolder(kind.getFolder(Filter.REPAIRED)).guardIfDisplaced(live),
                 liveFilter,
                 false,
                 false,
@@ -138,77 +59,85 @@ public record MessageState(
     }
 
     public Placement getLive() {
-        return liveFilter == Filter.FAULTY ? faulty : repaired;
+        return getPlacement(liveFilter);
     }
 
-    public boolean differsBetweenTimelines() {
-        return !faulty.matches(repaired.folder, repaired.flags);
+    /** Returns whether a cutover to {@code target} changes what clients see. */
+    boolean isChangedBy(Filter target) {
+        Placement after = applyCutover(target).getLive();
+        return !getLive().matches(after.folder(), after.flags());
+    }
+
+    boolean isGuardedOnAnyTimeline() {
+        return faulty.isGuarded() || repaired.isGuarded();
     }
 
     public MessageState fetch(boolean body) {
-        // Only the first fetch of a body is a verb.
-        MessageState state = mapPlacements(placement ->
-                body && !bodyShown ? placement.reinstate().fetchBody(getLive().folder) : placement.reinstate());
+        MessageState state =
+                applyVerb(placement -> placement.isGuarded() ? placement : placement.supplyIfMissing(), false);
         return new MessageState(state.faulty, state.repaired, liveFilter, bodyShown || body, cutOver, false);
     }
 
     /** Adds a flag, without opening the message. */
     public MessageState addFlag(Folder observed, Flag flag) {
-        // A forwarded deletion takes effect only as part of a move.
-        boolean forwarded = uidRetired || getLive().folder != observed;
-        return mapPlacements(before -> {
-            Placement placement = before.reinstate();
-            if (flag == Flag.DELETED && (forwarded || skipsDeletion(placement, observed))) {
-                return placement.keepFromDeletion();
-            }
-            Placement flagged = placement.withFlags(placement.flags | flag.getBit(), placement.marks);
-            boolean returns = placement.folder.isJunkOrTrash() && (flag == Flag.FLAGGED || flag == Flag.ANSWERED);
-            return returns ? flagged.moveTo(observed, Folder.NONE) : flagged;
+        boolean forwarded = isForwarded(observed);
+        return applyWrite(observed, placement -> switch (flag) {
+            // A forwarded deletion takes effect only as part of a move.
+            case DELETED ->
+                forwarded
+                        ? placement.startGuard(placement, true)
+                        : placement.addFlag(flag).endGuardIf(placement.isInboxOrHome(observed));
+            case FLAGGED, ANSWERED ->
+                placement.addFlag(flag).moveTo(placement.folder().isJunkOrTrash() ? observed : placement.folder());
+            case SEEN -> placement.addFlag(flag);
         });
     }
 
     /** Adds {@code \Seen} to this message alone, in a session that may have just fetched its body. */
     MessageState markSeen(Folder observed, boolean bodyFetched) {
-        return mapPlacements(before -> {
-            Placement placement = before.reinstate();
-            int flags = placement.flags | Flag.SEEN.getBit();
-            if (!placement.isDisplaced(observed)) {
-                return placement.withFlags(flags, placement.marks);
-            }
-            int gainedSeen = placement.hasFlag(Flag.SEEN) ? 0 : Placement.GAINED_SEEN;
-            Placement seen = placement.withFlags(flags, placement.marks | gainedSeen);
-            return bodyFetched ? seen.markOpened() : seen;
-        });
+        boolean opens = bodyFetched && !isForwarded(observed);
+        return applyWrite(observed, placement -> placement.addFlag(Flag.SEEN).endGuardIf(opens && placement.isKept()));
     }
 
-    public MessageState removeFlag(Flag flag) {
-        return mapPlacements(before -> before.reinstate().removeFlag(flag));
+    public MessageState removeFlag(Folder observed, Flag flag) {
+        return applyWrite(observed, placement -> placement.removeFlag(flag));
     }
 
-    /** Rules 4 and 6. The response gives the client the current UID. */
+    /** The response gives the client the current UID. */
     public MessageState move(Folder observed, Folder destination) {
-        boolean forwarded = uidRetired || getLive().folder != observed;
-        MessageState moved = mapPlacements(before -> {
-            Placement placement = before.reinstate();
-            if (destination.isJunkOrTrash() && skipsDeletion(placement, observed)) {
-                return placement.keepFromDeletion();
+        MessageState moved = applyWrite(observed, placement -> {
+            if (isForwarded(observed)) {
+                return (destination.isJunkOrTrash() ? placement.startGuard(placement, true) : placement)
+                        .moveTo(destination);
             }
-            Folder returnFolder =
-                    placement.returnFolder != Folder.NONE || forwarded ? placement.returnFolder : placement.folder;
-            boolean hasReturnFolder =
-                    placement.isProtected(observed) && destination != Folder.INBOX && destination != returnFolder;
-            return placement.moveTo(destination, hasReturnFolder ? returnFolder : Folder.NONE);
+            return placement
+                    .moveTo(destination)
+                    .endGuardIf(placement.isGuardEndedByMove(observed, destination, getLive()));
         });
-        return new MessageState(moved.faulty, moved.repaired, liveFilter, bodyShown, cutOver, false);
+        return new MessageState(moved.faulty, moved.repaired, liveFilter, moved.bodyShown, cutOver, false);
     }
 
-    /** Rule 7. The verb names the message only if it removed it live. */
-    public MessageState expunge() {
-        if (!getLive().hasFlag(Flag.DELETED)) {
-            return this;
-        }
-        return mapPlacements(
-                placement -> placement.hasFlag(Flag.DELETED) ? Placement.MISSING : placement.keepFromDeletion());
+    /** As {@link #move}, but a forwarded deletion of the source guards the copy. */
+    MessageState moveByCopy(Folder observed, Folder destination) {
+        MessageState moved = move(observed, destination);
+        return isForwarded(observed)
+                ? moved.withPlacements(moved.faulty.startGuard(faulty, true), moved.repaired.startGuard(repaired, true))
+                : moved;
+    }
+
+    /** As {@link #moveByCopy}, with the cutover to {@code target} between the copy and the deletion. */
+    MessageState moveByCopyAcrossCutover(Folder observed, Folder destination, Filter target) {
+        MessageState moved = moveByCopy(observed, destination).applyCutover(target);
+        return cutOver || !applyCutover(target).uidRetired
+                ? moved
+                : moved.withPlacements(
+                        moved.faulty.startGuard(faulty, target == Filter.FAULTY),
+                        moved.repaired.startGuard(repaired, target == Filter.REPAIRED));
+    }
+
+    /** The verb names the message only if it has {@code \Deleted} live. */
+    MessageState expunge() {
+        return getLive().hasFlag(Flag.DELETED) ? applyVerb(Placement::expunge, true) : this;
     }
 
     /** Applies the open undo's cutover to the timeline of {@code target}, unless it has been applied. */
@@ -216,14 +145,20 @@ public record MessageState(
         if (cutOver) {
             return this;
         }
-        boolean isListed = (target == Filter.FAULTY ? faulty : repaired).returnFolder != Folder.NONE;
+        Placement before = getLive();
+        Placement after = getPlacement(target).equals(before)
+                ? before
+                : getPlacement(target).returnHome();
+        Placement other = getPlacement(target.getOpposite());
+        other = before.getKeptFolder() == after.getKeptFolder() ? other : other.guardIfDisplaced(after);
+        other = after.isKept() ? other.returnHome() : other;
         return new MessageState(
-                faulty.cutOver(isListed),
-                repaired.cutOver(isListed),
+                target == Filter.FAULTY ? after : other,
+                target == Filter.FAULTY ? other : after,
                 target,
-                bodyShown && getLive().folder != Folder.NONE,
+                bodyShown && before.folder() != Folder.NONE,
                 true,
-                target != liveFilter && faulty.folder != repaired.folder);
+                before.folder() != after.folder());
     }
 
     /** Returns the state after the whole undo, ready for the next one. */
@@ -232,13 +167,28 @@ public record MessageState(
         return new MessageState(state.faulty, state.repaired, target, state.bodyShown, false, false);
     }
 
-    /** Rule 6. A message that is protected live was named by a forwarded UID, and every replay repeats that skip. */
-    private boolean skipsDeletion(Placement placement, Folder observed) {
-        return placement.isProtected(observed) || getLive().reinstate().isProtected(observed);
+    private Placement getPlacement(Filter filter) {
+        return filter == Filter.FAULTY ? faulty : repaired;
     }
 
-    private MessageState mapPlacements(UnaryOperator<Placement> change) {
-        return new MessageState(
-                change.apply(faulty), change.apply(repaired), liveFilter, bodyShown, cutOver, uidRetired);
+    private boolean isForwarded(Folder observed) {
+        return uidRetired || getLive().folder() != observed;
+    }
+
+    private MessageState applyWrite(Folder observed, UnaryOperator<Placement> effect) {
+        return applyVerb(placement -> effect.apply(placement.supplyIfMissing()), isForwarded(observed));
+    }
+
+    /** Applies {@code effect} and then rule 9 to both timelines. */
+    private MessageState applyVerb(UnaryOperator<Placement> effect, boolean returnsLive) {
+        MessageState state = withPlacements(effect.apply(faulty), effect.apply(repaired));
+        Placement live = state.getLive();
+        return live.isKept() || (returnsLive && live.isGuarded())
+                ? withPlacements(state.faulty.returnHome(), state.repaired.returnHome())
+                : state;
+    }
+
+    private MessageState withPlacements(Placement newFaulty, Placement newRepaired) {
+        return new MessageState(newFaulty, newRepaired, liveFilter, bodyShown, cutOver, uidRetired);
     }
 }

@@ -134,7 +134,9 @@ final class ReadingUser {
     private void toggleFlag(Message message, Flag flag) throws IOException {
         boolean add = (getFlags(message) & flag.getBit()) == 0;
         session.storeFlag(Folder.INBOX, new int[] {message.uid()}, flag, add);
-        expected.apply(message.index(), state -> add ? state.addFlag(Folder.INBOX, flag) : state.removeFlag(flag));
+        expected.apply(
+                message.index(),
+                state -> add ? state.addFlag(Folder.INBOX, flag) : state.removeFlag(Folder.INBOX, flag));
     }
 
     private int getFlags(Message message) {

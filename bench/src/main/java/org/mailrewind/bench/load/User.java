@@ -112,7 +112,7 @@ final class User {
 
     private void reorganizeFolders() throws IOException {
         if (view.tryClaimListing()) {
-            verbCount += new ProjectFolder(expected, session).reorganize(random);
+            verbCount += new ProjectFolder(expected, view, session).reorganize(random);
             view.releaseListing();
         }
     }
@@ -228,7 +228,9 @@ final class User {
             expected.markSeen(entry.index(), entry.folder(), bodyFetched);
         } else {
             session.storeFlag(entry.folder(), new int[] {entry.uid()}, flag, add);
-            expected.apply(entry.index(), state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(flag));
+            expected.apply(
+                    entry.index(),
+                    state -> add ? state.addFlag(entry.folder(), flag) : state.removeFlag(entry.folder(), flag));
         }
         verbCount++;
         view.add(entry);
@@ -237,7 +239,11 @@ final class User {
     private void move(Entry entry, Folder destination) throws IOException {
         String name = expected.getFolderName(destination);
         int uid = movesByCopy ? copyAndDelete(entry, name) : session.move(entry.folder(), entry.uid(), name);
-        expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
+        if (movesByCopy) {
+            expected.moveByCopy(entry.index(), entry.folder(), destination);
+        } else {
+            expected.apply(entry.index(), state -> state.move(entry.folder(), destination));
+        }
         verbCount += movesByCopy ? 3 : 1;
         if (uid != 0) {
             view.add(new Entry(entry.index(), destination, uid));
@@ -245,8 +251,8 @@ final class User {
     }
 
     /**
-     * Returns the UID of the copy. Rules 5 and 6 give these three verbs the result of a move, wherever a cutover falls
-     * among them, unless a protected message is copied to Junk or Trash. No user does that.
+     * Returns the UID of the copy. These three verbs leave one message, wherever a cutover falls among them, unless it
+     * moves the source to an ordinary folder and the copy is in Junk or Trash. No user copies from Junk to those.
      */
     private int copyAndDelete(Entry entry, String destination) throws IOException {
         int copyUid = session.copy(entry.folder(), entry.uid(), destination);
@@ -261,7 +267,7 @@ final class User {
         session.storeFlag(folder, uids, Flag.DELETED, true);
         entries.forEach(entry -> expected.apply(entry.index(), state -> state.addFlag(folder, Flag.DELETED)));
         session.expunge(folder, uids);
-        entries.forEach(entry -> expected.apply(entry.index(), MessageState::expunge));
+        entries.forEach(entry -> expected.expunge(entry.index(), view::markUnlisted));
         verbCount += 2;
     }
 }

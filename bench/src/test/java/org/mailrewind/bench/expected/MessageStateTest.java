@@ -33,7 +33,7 @@ class MessageStateTest {
         assertThat(MessageState.unpack(moved.pack())).isEqualTo(moved);
         assertPlacement(moved.addFlag(Folder.ARCHIVE, Flag.DELETED).expunge().finishUndo(REPAIRED), INBOX, 0);
         assertPlacement(
-                moved.finishUndo(REPAIRED).addFlag(Folder.ARCHIVE, Flag.DELETED).expunge(), NONE, 0);
+                moved.finishUndo(REPAIRED).addFlag(Folder.ARCHIVE, Flag.DELETED).expunge(), INBOX, 0);
     }
 
     @Test
@@ -42,7 +42,7 @@ class MessageStateTest {
     }
 
     @Test
-    void openingCountsOnlySinceTheLastCutover() {
+    void forwardedDeletionSkipsOpenedMail() {
         MessageState state = deleteFromJunk(openInJunk(MISFILED).applyCutover(REPAIRED));
         assertPlacement(state, INBOX, Flag.SEEN.getBit());
         assertPlacement(state.finishUndo(REPAIRED).finishUndo(FAULTY), JUNK, Flag.SEEN.getBit());
@@ -66,6 +66,23 @@ class MessageStateTest {
         MessageState restored = deleteFromJunk(MISFILED.fetch(false)).finishUndo(REPAIRED);
         assertPlacement(restored.finishUndo(FAULTY), NONE, 0);
         assertPlacement(restored.fetch(false).finishUndo(FAULTY), JUNK, 0);
+    }
+
+    @Test
+    void forwardedDeletionOfASourceGuardsItsCopy() {
+        MessageState stale = openInJunk(MISFILED).applyCutover(REPAIRED);
+        assertPlacement(
+                stale.move(JUNK, Folder.ARCHIVE)
+                        .addFlag(Folder.ARCHIVE, Flag.DELETED)
+                        .expunge(),
+                NONE,
+                0);
+        assertPlacement(
+                stale.moveByCopy(JUNK, Folder.ARCHIVE)
+                        .addFlag(Folder.ARCHIVE, Flag.DELETED)
+                        .expunge(),
+                INBOX,
+                Flag.SEEN.getBit());
     }
 
     @Test

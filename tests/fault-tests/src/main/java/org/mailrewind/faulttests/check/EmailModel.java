@@ -1,13 +1,10 @@
 package org.mailrewind.faulttests.check;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.EmailHistory;
@@ -20,36 +17,55 @@ import org.mailrewind.faulttests.history.Write;
  * copies an email at most once, and writes nothing to mail that it has removed or that a filter discards.
  */
 final class EmailModel {
-    private EmailModel() {}
+    private final Timelines timelines;
+    private final Map<String, GuardedDeletion> deletionsBySubject = new HashMap<>();
+
+    EmailModel(Timelines timelines) {
+        this.timelines = timelines;
+    }
+
+    Timelines getTimelines() {
+        return timelines;
+    }
 
     /**
      * Returns whether {@code observation} accepts flags that the email's message in {@code folder} can have on the
      * timeline {@code generation}. Null stands for no message there.
      *
      * @param writeCount how many of the email's writes have applied
-     * @param reinstated whether a client was shown the email, so that rule 2 keeps it from being discarded
+     * @param reinstated whether a client was shown the email, so that rule 5 keeps it from being discarded
      */
-    static boolean isPossible(
+    boolean isPossible(
             Predicate<@Nullable Set<String>> observation,
             EmailHistory email,
             int writeCount,
-            Timelines timelines,
             int generation,
             boolean reinstated,
             String folder) {
+        if (GuardedDeletion.appliesTo(email, writeCount)) {
+            return deletionsBySubject
+                    .computeIfAbsent(email.subject(), _ -> new GuardedDeletion(email, timelines))
+                    .listStates(writeCount, generation)
+                    .stream()
+                    .anyMatch(state -> {
+                        Set<String> flags = findFlags(email, state, folder);
+                        // Release 0.3.0 lets a returned message keep \Seen if its body was fetched afterwards.
+                        return observation.test(flags)
+                                || (flags != null
+                                        && folder.equals("INBOX")
+                                        && timelines.isOfEarlierRelease(generation)
+                                        && flags.add("\\Seen")
+                                        && observation.test(flags));
+                    });
+        }
         int cancellingGeneration = timelines.getCancellingGeneration(generation);
-        ProtectedDeletion deletion = ProtectedDeletion.find(email, writeCount, timelines, generation);
         for (int filter : timelines.listFilters(generation, email)) {
-            IntFunction<Map<String, Set<String>>> predictor =
-                    count -> predictMessages(email, count, filter, cancellingGeneration, reinstated);
-            List<Map<String, Set<String>>> states = deletion == null
-                    ? List.of(predictor.apply(writeCount))
-                    : listStatesAfterDeletion(deletion, isFaulty(filter), writeCount, predictor);
-            if (states.stream().anyMatch(flagsByFolder -> observation.test(flagsByFolder.get(folder)))) {
+            if (observation.test(predictMessages(email, writeCount, filter, cancellingGeneration, reinstated)
+                    .get(folder))) {
                 return true;
             }
         }
-        // Rule 2: a client may have been shown the message while its removal was cancelled.
+        // Rule 5: a client may have been shown the message while its removal was cancelled.
         return folder.equals("Junk")
                 && observation.test(Set.of())
                 && email.writes().stream()
@@ -62,43 +78,16 @@ final class EmailModel {
         return filter % 2 == 1;
     }
 
-    /** @param predictor gives the email's flags by folder after a number of writes, if every deletion takes effect */
-    private static List<Map<String, Set<String>>> listStatesAfterDeletion(
-            ProtectedDeletion deletion,
-            boolean faulty,
-            int writeCount,
-            IntFunction<Map<String, Set<String>>> predictor) {
-        List<Map<String, Set<String>>> states = new ArrayList<>();
-        Write last = List.copyOf(deletion.email().writes()).get(writeCount - 1);
-        boolean isRemoval = last.verb() != Write.Verb.ADD_FLAG;
-        boolean mustSurvive = isRemoval
-                ? (faulty ? deletion.mustReturnLive(last.getApplyInterval()) : deletion.mustSurviveRemoval())
-                : !faulty && !deletion.mayTakeEffect();
-        if (!mustSurvive) {
-            states.add(predictor.apply(writeCount));
+    private static @Nullable Set<String> findFlags(EmailHistory email, GuardedDeletion.State state, String folder) {
+        GuardedDeletion.Message message = state.getLiveMessage();
+        if (message == null || !message.folder().equals(folder)) {
+            return null;
         }
-        Map<String, Set<String>> copies =
-                new HashMap<>(predictor.apply(deletion.writes().size()));
-        Set<String> flags = Objects.requireNonNull(copies.remove(deletion.getFolder()));
-        boolean mayReturnInReplay = !faulty && deletion.mayTakeEffect() && deletion.mayHavePendingReturn();
-        if (isRemoval && (mayReturnInReplay || deletion.mayReturnLive(last.getApplyInterval()))) {
-            Set<String> unreadFlags = new HashSet<>(flags);
-            unreadFlags.remove("\\Seen");
-            states.add(addMessage(copies, "INBOX", unreadFlags));
+        Set<String> flags = new HashSet<>(message.flags());
+        if (email.kind().hasGenerationKeyword() && !message.isReinstated()) {
+            flags.add(EmailKind.getGenerationKeyword(state.filter()));
         }
-        if (!faulty) {
-            deletion.listReturnedFlags(flags).forEach(returned -> states.add(addMessage(copies, "INBOX", returned)));
-            return states;
-        }
-        // An EXPUNGE names no message that a cutover has returned, so it has no effect on any timeline.
-        if (last.verb() == Write.Verb.EXPUNGE && deletion.mayHaveReturnedBefore(last.getApplyInterval())) {
-            states.add(predictor.apply(writeCount - 1));
-        }
-        // Rule 2: a client may have been shown the message after a cutover restored it.
-        if (isRemoval && !mustSurvive && deletion.mayBeRestoredByCutover(last.getApplyInterval())) {
-            states.add(addMessage(predictor.apply(writeCount), "Junk", Set.of()));
-        }
-        return states;
+        return flags;
     }
 
     private static Map<String, Set<String>> addMessage(

@@ -51,18 +51,18 @@ final class FollowUpChecker implements Checker {
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
             Write last = email.writes().getLast();
             Interval removal = last.getApplyInterval();
-            ProtectedDeletion deletion =
-                    ProtectedDeletion.find(email, email.writes().size(), timelines, timelines.getLastGeneration());
-            if (deletion != null
-                    && last.verb() != Write.Verb.ADD_FLAG
-                    && (email.isFullyAcknowledged() || last.outcome() == Outcome.UNKNOWN)
-                    && deletion.mayReturnLive(removal)) {
+            if (GuardedDeletion.appliesTo(email, email.writes().size())
+                    && (email.isFullyAcknowledged() || last.outcome() == Outcome.UNKNOWN)) {
+                Set<Integer> generations = new GuardedDeletion(email, timelines)
+                        .listStates(email.writes().size(), timelines.getLastGeneration()).stream()
+                                .map(GuardedDeletion.State::returningGeneration)
+                                .collect(Collectors.toSet());
                 Set<String> undoIds = timelines.undos().stream()
-                        .filter(undo -> deletion.mayBeReportedBy(undo, removal))
+                        .filter(undo -> generations.contains(undo.generation()))
                         .map(UndoHistory::id)
                         .collect(Collectors.toSet());
                 returns.add(new PossibleReturn(
-                        email, removal, undoIds, email.isFullyAcknowledged() && deletion.mustReturnLive(removal)));
+                        email, removal, undoIds, email.isFullyAcknowledged() && !generations.contains(0)));
             }
         }
         return returns;

@@ -58,6 +58,7 @@ final class MessageStateChecker implements Checker {
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         Queue<Proof> pendingProofs = new PriorityQueue<>(Comparator.comparingLong(Proof::endNanos));
         Map<String, Progress> progressBySubject = new HashMap<>();
+        EmailModel model = new EmailModel(timelines);
         int cutoverGeneration = 0;
         for (Listing listing : mailbox.sortListingsByStart()) {
             while (!pendingProofs.isEmpty()
@@ -67,18 +68,18 @@ final class MessageStateChecker implements Checker {
                         .forEach((subject, progress) -> progressBySubject.merge(subject, progress, Progress::merge));
                 cutoverGeneration = Math.max(cutoverGeneration, proof.cutoverGeneration());
             }
-            pendingProofs.add(
-                    checkListing(mailbox, timelines, listing, progressBySubject, cutoverGeneration, violations));
+            pendingProofs.add(checkListing(mailbox, model, listing, progressBySubject, cutoverGeneration, violations));
         }
     }
 
     private static Proof checkListing(
             MailboxHistory mailbox,
-            Timelines timelines,
+            EmailModel model,
             Listing listing,
             Map<String, Progress> knownProgress,
             int knownCutover,
             Consumer<Violation> violations) {
+        Timelines timelines = model.getTimelines();
         Interval read = listing.interval();
         int minGeneration = Math.max(knownCutover, timelines.getLowestGeneration(read));
         int maxGeneration = timelines.getHighestGeneration(read);
@@ -111,10 +112,10 @@ final class MessageStateChecker implements Checker {
                     Math.max(known.generation(), minGeneration),
                     maxGeneration,
                     known.shown());
-            Progress progress = findEarliestMatch(email, listing, messages, bounds, timelines, timelines::isAborted);
+            Progress progress = findEarliestMatch(email, listing, messages, bounds, model, timelines::isAborted);
             if (progress == null) {
                 violations.accept(new Violation(
-                        classifyMismatch(email, listing, messages, bounds, timelines),
+                        classifyMismatch(email, listing, messages, bounds, model),
                         listing.describe() + " shows " + messages + " outside " + bounds + " for " + email));
                 continue;
             }
@@ -125,7 +126,7 @@ final class MessageStateChecker implements Checker {
                                     listing,
                                     messages,
                                     bounds.withMinWrites(email.writes().size()),
-                                    timelines,
+                                    model,
                                     timelines::isAborted)
                             == null) {
                 violations.accept(new Violation(
@@ -169,7 +170,7 @@ final class MessageStateChecker implements Checker {
             Listing listing,
             List<Listing.Message> messages,
             Bounds bounds,
-            Timelines timelines,
+            EmailModel model,
             Predicate<Integer> isExcludedGeneration) {
         if (messages.size() > 1) {
             return null;
@@ -179,11 +180,10 @@ final class MessageStateChecker implements Checker {
         Progress earliest = null;
         for (int generation = bounds.minGeneration(); generation <= bounds.maxGeneration(); generation++) {
             for (int count = bounds.minWrites(); count <= bounds.maxWrites(); count++) {
-                if (EmailModel.isPossible(
+                if (model.isPossible(
                                 predicted -> Objects.equals(flags, predicted),
                                 email,
                                 count,
-                                timelines,
                                 generation,
                                 reinstated,
                                 listing.folder())
@@ -199,7 +199,8 @@ final class MessageStateChecker implements Checker {
     }
 
     private static Promise classifyMismatch(
-            EmailHistory email, Listing listing, List<Listing.Message> messages, Bounds bounds, Timelines timelines) {
+            EmailHistory email, Listing listing, List<Listing.Message> messages, Bounds bounds, EmailModel model) {
+        Timelines timelines = model.getTimelines();
         if (listing.source() != Listing.Source.FETCH) {
             return Promise.CLIENT_CACHE_CONVERGES;
         }
@@ -223,8 +224,7 @@ final class MessageStateChecker implements Checker {
                         || !timelines.listFilters(filter, email).contains(filter))) {
             return Promise.UNDO_STAYS_IN_SCOPE;
         }
-        Predicate<Bounds> fits =
-                wider -> findEarliestMatch(email, listing, messages, wider, timelines, _ -> false) != null;
+        Predicate<Bounds> fits = wider -> findEarliestMatch(email, listing, messages, wider, model, _ -> false) != null;
         int minWrites = bounds.minWrites();
         int maxWrites = bounds.maxWrites();
         int minGeneration = bounds.minGeneration();

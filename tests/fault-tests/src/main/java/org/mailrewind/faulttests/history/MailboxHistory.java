@@ -23,8 +23,7 @@ public record MailboxHistory(
         Queue<Attempt> attempts,
         Queue<Search> searches,
         Queue<SettingAccess> settingAccesses,
-        Queue<Interval> idleDelays,
-        BodyFetches bodyFetches) {
+        Queue<Interval> idleDelays) {
     public MailboxHistory(String address) {
         this(
                 address,
@@ -36,8 +35,7 @@ public record MailboxHistory(
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
-                new ConcurrentLinkedQueue<>(),
-                new BodyFetches());
+                new ConcurrentLinkedQueue<>());
     }
 
     public void addEmail(String subject, EmailKind kind, long bodyChecksum, Write creation) {

@@ -86,6 +86,12 @@ public record Timelines(int initialGeneration, List<UndoHistory> undos) {
         return findNewestGeneration(commit -> !read.precedes(commit));
     }
 
+    /** Returns whether a release before 0.4.0 computed the timeline {@code generation}. */
+    public boolean isOfEarlierRelease(int generation) {
+        UndoHistory undo = findUndo(generation);
+        return undo != null && undo.rulesVersion() < 4;
+    }
+
     public boolean isAborted(int generation) {
         UndoHistory undo = findUndo(generation);
         return undo != null && undo.commit() == null;

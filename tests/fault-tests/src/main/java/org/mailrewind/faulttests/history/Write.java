@@ -25,12 +25,11 @@ public record Write(
     /** An IMAP write to more messages is applied in pages. */
     public static final int MAX_ATOMIC_MESSAGE_COUNT = 500;
 
-    /** The listing that gave a write its UID, and who had fetched the message's body by the end of the write. */
+    /** The listing that gave a write its UID, and whether its session had fetched the message's body. */
     public record Source(String folder, Interval listing, BodyState bodyState) {}
 
     public enum BodyState {
-        NOT_SHOWN,
-        POSSIBLY_SHOWN,
+        NOT_FETCHED_ALONE,
         /** The latest body fetch of the write's session in that folder may have returned this body alone. */
         FETCHED_ALONE,
         /** That fetch did so, less than a minute before the write's end and since the session's last {@code SELECT}. */

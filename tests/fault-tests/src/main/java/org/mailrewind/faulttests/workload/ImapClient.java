@@ -20,7 +20,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.history.Attempt;
-import org.mailrewind.faulttests.history.BodyFetches;
 import org.mailrewind.faulttests.history.FolderList;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
@@ -170,11 +169,8 @@ final class ImapClient implements Closeable {
 
     /**
      * Reads a whole folder. Unless {@code reselect} is set, a session that has it selected catches up by NOOP.
-     *
-     * @param bodyFetches records the fetch of the bodies; null to fetch none
      */
-    Listing listFolder(String folder, boolean reselect, @Nullable BodyFetches bodyFetches, boolean quiescent)
-            throws IOException {
+    Listing listFolder(String folder, boolean reselect, boolean withBodies, boolean quiescent) throws IOException {
         long startNanos = System.nanoTime();
         long uidNext = 0;
         if (reselect || !selectedFolder.equals(folder)) {
@@ -182,10 +178,7 @@ final class ImapClient implements Closeable {
         } else {
             requireOk("NOOP");
         }
-        boolean withBodies = bodyFetches != null;
-        if (bodyFetches != null) {
-            bodyFetches.recordStart();
-        }
+
         List<ImapResponse> responses = fetchMessages("1:*", withBodies);
         Interval interval = Interval.endNow(startNanos);
         List<Listing.Message> messages = responses.stream()
@@ -193,8 +186,7 @@ final class ImapClient implements Closeable {
                 .map(response -> response.parseMessage(withBodies))
                 .toList();
         Listing listing = new Listing(folder, frontend.name(), interval, uidValidity, uidNext, quiescent, messages);
-        if (bodyFetches != null) {
-            bodyFetches.recordSuccess(listing);
+        if (withBodies) {
             lastBodyListing = listing;
         }
         return listing;

@@ -70,12 +70,8 @@ final class MailboxReader implements Closeable {
     Listing listFolder(Frontend frontend, String folder, Random random) {
         long startNanos = System.nanoTime();
         try {
-            Listing listing = getSession(frontend)
-                    .listFolder(
-                            folder,
-                            random.nextInt(3) == 0,
-                            random.nextInt(20) == 0 ? history.bodyFetches() : null,
-                            false);
+            Listing listing =
+                    getSession(frontend).listFolder(folder, random.nextInt(3) == 0, random.nextInt(20) == 0, false);
             history.listings().add(listing);
             return listing;
         } catch (IOException e) {
@@ -117,7 +113,7 @@ final class MailboxReader implements Closeable {
         FolderList folders = session.listFolderNames();
         history.folderLists().add(folders);
         for (String folder : folders.names()) {
-            Listing listing = session.listFolder(folder, true, history.bodyFetches(), true);
+            Listing listing = session.listFolder(folder, true, true, true);
             history.listings().add(listing);
             for (Listing.Message message : listing.messages()) {
                 if (message.noticeUndoId() != null && folder.equals("INBOX")) {

@@ -17,7 +17,6 @@ import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
-import org.mailrewind.faulttests.history.Outcome;
 import org.mailrewind.faulttests.history.Write;
 
 /**
@@ -124,7 +123,7 @@ final class MailboxUser implements Closeable {
         boolean removed = action.verb() == Write.Verb.EXPUNGE || action.verb() == Write.Verb.DELETE_FOLDER;
         for (Location target : targets) {
             Write.Source source =
-                    new Write.Source(location.folder(), location.listing(), getBodyState(frontend, target, write));
+                    new Write.Source(location.folder(), location.listing(), getBodyState(frontend, target));
             getEmail(target).writes().add(write.withSource(source));
             if (relocated || removed || !isWritable(getEmail(target))) {
                 locations.remove(target);
@@ -139,15 +138,13 @@ final class MailboxUser implements Closeable {
         }
     }
 
-    private Write.BodyState getBodyState(Frontend frontend, Location target, Write write) {
+    private Write.BodyState getBodyState(Frontend frontend, Location target) {
         if (Set.of(target.subject()).equals(lastFetchedBodies.get(new SessionFolder(frontend, target.folder())))) {
             return reader.hasJustFetchedBody(frontend, target.uid())
                     ? Write.BodyState.JUST_FETCHED_ALONE
                     : Write.BodyState.FETCHED_ALONE;
         }
-        return write.outcome() == Outcome.UNKNOWN || history.bodyFetches().mayHaveShown(target.subject())
-                ? Write.BodyState.POSSIBLY_SHOWN
-                : Write.BodyState.NOT_SHOWN;
+        return Write.BodyState.NOT_FETCHED_ALONE;
     }
 
     /** Returns {@code first} and, for every third action, other messages of its folder. */

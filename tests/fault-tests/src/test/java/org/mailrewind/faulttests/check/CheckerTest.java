@@ -116,51 +116,48 @@ class CheckerTest {
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2))).isNotEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deletionAfterACopyOrARepairingCutoverMustHold(boolean isCopied) {
+    @Test
+    void deletionAfterACopyMustHold() {
         moveOutOfJunk();
-        if (isCopied) {
-            addWrite(Write.Verb.COPY, "Drafts", 40, Outcome.ACKNOWLEDGED);
-        }
+        addWrite(Write.Verb.COPY, "Drafts", 40, Outcome.ACKNOWLEDGED);
         addDeletion(60);
-        addUndo(isCopied ? 70 : 40, new Repair(Repair.Kind.FULL));
+        addUndo(70, new Repair(Repair.Kind.FULL));
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2))).isSubsetOf(Promise.ONE_NOTICE_PER_UNDO);
         assertThat(listBrokenPromisesWith("INBOX", 90, toNotice(2), toMessage(3, "gen4")))
                 .contains(Promise.READS_ARE_NEVER_STALE);
     }
 
     @ParameterizedTest
-    @CsvSource({"EXPUNGE, 3, true", "DELETE_FOLDER, 3, true", "EXPUNGE, 2, false", "DELETE_FOLDER, 2, false"})
-    void removalAfterARepairingCutoverMustReturnMailExactlyUnderVersion3(
-            Write.Verb removal, int rulesVersion, boolean isReturned) {
+    @CsvSource({"EXPUNGE", "DELETE_FOLDER"})
+    void removalAfterARepairingCutoverMustReturnMailUntilARevert(Write.Verb removal) {
         moveOutOfJunk();
-        addUndo(40, new Repair(Repair.Kind.FULL), rulesVersion);
+        addUndo(40, new Repair(Repair.Kind.FULL));
         if (removal == Write.Verb.EXPUNGE) {
             addDeletion(60);
         } else {
             addWrite(Write.Verb.MOVE, "Old", 55, Outcome.ACKNOWLEDGED);
             addWrite(removal, "", 60, Outcome.ACKNOWLEDGED);
         }
-        assertReturn(isReturned, 90, "gen4");
-        addUndo(100, new Repair(Repair.Kind.REVERT), rulesVersion);
-        assertReturn(isReturned, 120, "gen3");
-        assertThat(isStateAccepted("Junk", 120, toMessage(3))).isFalse();
+        assertReturn(true, 90, "gen4");
+        addUndo(100, new Repair(Repair.Kind.REVERT));
+        assertReturn(false, 120, "gen3");
+        assertThat(isStateAccepted("Junk", 120, toMessage(3))).isTrue();
+        assertThat(isStateAccepted("Junk", 120, toMessage(3, "gen3"))).isFalse();
     }
 
     @Test
     void removalAfterARevertMustHoldUntilTheNextRepair() {
         moveOutOfJunk();
         addWrite(Write.Verb.ADD_FLAG, "\\Seen", 35, Outcome.ACKNOWLEDGED);
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
-        addUndo(60, new Repair(Repair.Kind.REVERT), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
+        addUndo(60, new Repair(Repair.Kind.REVERT));
         addDeletion(80);
         assertReturn(false, 90, "gen3");
-        addUndo(100, new Repair(Repair.Kind.FULL), 3);
+        addUndo(100, new Repair(Repair.Kind.FULL));
         assertThat(isStateAccepted("INBOX", 120)).isFalse();
-        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6"))).isFalse();
+        assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6"))).isTrue();
         assertThat(isStateAccepted("INBOX", 120, toMessage(3, "gen6", "\\Seen")))
-                .isTrue();
+                .isFalse();
         assertThat(checkFollowUps("INBOX", 120, toFollowUp(4, "u2"))).containsExactly(Promise.ONE_NOTICE_PER_UNDO);
     }
 
@@ -169,7 +166,7 @@ class CheckerTest {
     void removalMustHoldWhileACopyRemains(long copyStart) {
         moveOutOfJunk();
         addWrite(Write.Verb.COPY, "Drafts", copyStart, Outcome.ACKNOWLEDGED);
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
         addDeletion(60);
         assertReturn(false, 90, "gen4");
     }
@@ -179,65 +176,63 @@ class CheckerTest {
     void forwardedMoveMustProtectUnopenedMail(boolean isUnread) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addWrite(isUnread ? Write.Verb.REMOVE_FLAG : Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
-        addUndo(10, new Repair(Repair.Kind.FULL), 3);
-        addUndo(30, new Repair(Repair.Kind.FULL), 3);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        addUndo(30, new Repair(Repair.Kind.FULL));
         addMoveFromJunk(50);
         addDeletion(60);
         assertReturn(true, 90, "gen4");
     }
 
     @ParameterizedTest
-    @CsvSource({"35,JUST_FETCHED_ALONE,false", "55,JUST_FETCHED_ALONE,false", "35,POSSIBLY_SHOWN,true"})
+    @CsvSource({"35,JUST_FETCHED_ALONE,false", "55,JUST_FETCHED_ALONE,true", "35,NOT_FETCHED_ALONE,true"})
     void forwardedMoveMustProtectReadMailExactlyIfItIsUnopened(
             long seenStart, Write.BodyState bodyState, boolean isReturned) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
-        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        addUndo(10, new Repair(Repair.Kind.FULL));
         addWrite(Write.Verb.ADD_FLAG, "\\Seen", seenStart, Outcome.ACKNOWLEDGED);
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
         writes.add(writes.removeLast().withSource(new Write.Source("Junk", toInterval(25, 27), bodyState)));
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
         addMoveFromJunk(60);
         addDeletion(70);
         assertReturn(isReturned, 90, "gen4");
     }
 
-    /** A return folder would keep the \Seen that the message had before the cutovers, and a pending return removes it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forwardedMoveAfterARevertSetsAReturnFolderUntilTheNextRepair(boolean precedesRepair) {
+    void returnMustKeepTheSeenFlagFromBeforeTheGuard(boolean precedesRepair) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
         addWrite(Write.Verb.ADD_FLAG, "\\Seen", 5, Outcome.ACKNOWLEDGED);
-        addUndo(10, new Repair(Repair.Kind.FULL), 3);
-        addUndo(30, new Repair(Repair.Kind.FULL), 3);
-        addUndo(50, new Repair(Repair.Kind.REVERT), 3);
-        addUndo(precedesRepair ? 110 : 70, new Repair(Repair.Kind.FULL), 3);
+        addUndo(10, new Repair(Repair.Kind.FULL));
+        addUndo(30, new Repair(Repair.Kind.FULL));
+        addUndo(50, new Repair(Repair.Kind.REVERT));
+        addUndo(precedesRepair ? 110 : 70, new Repair(Repair.Kind.FULL));
         addMoveFromJunk(90);
         addDeletion(100);
         assertThat(isStateAccepted("INBOX", 130)).isFalse();
         assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6", "\\Seen")))
-                .isEqualTo(precedesRepair);
-        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6"))).isEqualTo(!precedesRepair);
+                .isTrue();
+        assertThat(isStateAccepted("INBOX", 130, toMessage(3, "gen6"))).isFalse();
     }
 
     @ParameterizedTest
     @CsvSource({"'', false", "Trash, false", "Drafts, true"})
-    void revertMustKeepAnEarlierReturnOrRemoval(String copyDestination, boolean hasRemainingCopy) {
+    void onlyAKeptCopyMayPreventAReturn(String copyDestination, boolean hasRemainingCopy) {
         addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
-        addUndo(10, new Repair(Repair.Kind.FULL), 3);
+        addUndo(10, new Repair(Repair.Kind.FULL));
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
         if (!copyDestination.isEmpty()) {
             addWrite(Write.Verb.COPY, copyDestination, 30, Outcome.ACKNOWLEDGED);
             writes.add(writes.removeLast()
-                    .withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+                    .withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_FETCHED_ALONE)));
         }
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
-        addUndo(60, new Repair(Repair.Kind.FULL), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
+        addUndo(60, new Repair(Repair.Kind.FULL));
         addWrite(Write.Verb.MOVE, "Archive", 80, Outcome.ACKNOWLEDGED);
         writes.add(writes.removeLast()
-                .withSource(new Write.Source("Junk", toInterval(75, 77), Write.BodyState.NOT_SHOWN)));
-        addUndo(90, new Repair(Repair.Kind.FULL), 3);
+                .withSource(new Write.Source("Junk", toInterval(75, 77), Write.BodyState.NOT_FETCHED_ALONE)));
+        addUndo(90, new Repair(Repair.Kind.FULL));
         addDeletion(110);
-        addUndo(120, new Repair(Repair.Kind.REVERT), 3);
         assertThat(isStateAccepted("INBOX", 140)).isEqualTo(hasRemainingCopy);
         assertThat(checkFollowUps("INBOX", 140).isEmpty()).isEqualTo(hasRemainingCopy);
     }
@@ -245,7 +240,7 @@ class CheckerTest {
     @Test
     void removalOfPossiblyOpenedMailMayHold() {
         moveOutOfJunk();
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
         addFlagInArchive("\\Seen", 55, Write.BodyState.FETCHED_ALONE);
         addDeletion(60);
         assertThat(isStateAccepted("INBOX", 90)).isTrue();
@@ -253,15 +248,16 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, FULL, false", "1, REVERT, true", "2, FULL, false", "2, REVERT, true"})
-    void cutoverOfAnEarlierVersionEndsTheReturnFolderUnlessItIsReverted(
-            int rulesVersion, Repair.Kind kind, boolean isReturned) {
-        moveOutOfJunk();
-        addUndo(40, new Repair(Repair.Kind.FULL), rulesVersion);
-        addUndo(60, new Repair(kind), 3);
+    @ValueSource(booleans = {false, true})
+    void moveOutOfInboxMustEndTheGuardUnlessItIsForwarded(boolean isForwarded) {
+        addDelivery(EmailKind.MISFILED, Outcome.ACKNOWLEDGED);
+        List.of(10, 30, 60, 100).forEach(start -> addUndo(start, new Repair(Repair.Kind.FULL)));
+        addWrite(Write.Verb.MOVE, "Archive", isForwarded ? 75 : 50, Outcome.ACKNOWLEDGED);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        writes.add(writes.removeLast()
+                .withSource(new Write.Source("INBOX", toInterval(45, 47), Write.BodyState.NOT_FETCHED_ALONE)));
         addDeletion(80);
-        addUndo(100, new Repair(Repair.Kind.FULL), 3);
-        assertReturn(isReturned, 120, "gen6");
+        assertReturn(isForwarded, 120, "gen6");
     }
 
     @Test
@@ -310,12 +306,7 @@ class CheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "FETCHED_ALONE, 50, true",
-        "POSSIBLY_SHOWN, 2040, true",
-        "POSSIBLY_SHOWN, 1900, false",
-        "NOT_SHOWN, 2040, false"
-    })
+    @CsvSource({"FETCHED_ALONE, 50, true", "NOT_FETCHED_ALONE, 2040, false"})
     void markingReadPermitsADeletionOnlyIfItOpensTheMessage(
             Write.BodyState bodyState, long deletionStart, boolean mayDelete) {
         moveOutOfJunk();
@@ -326,16 +317,15 @@ class CheckerTest {
         assertThat(listBrokenPromisesWith("INBOX", 4000, toNotice(2)).isEmpty()).isEqualTo(mayDelete);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void deletionBeforeAVersion1CutoverMustHoldInLaterUndos(int rulesVersion) {
+    @Test
+    void returnedMailMustOutlastLaterUndos() {
         moveOutOfJunk();
         addDeletion(50);
-        addUndo(70, new Repair(Repair.Kind.FULL), rulesVersion);
-        assertDeletion(rulesVersion == 1, "gen4", 90);
+        addUndo(70, new Repair(Repair.Kind.FULL));
+        assertReturn(true, 90, "gen4");
         addUndo(100, new Repair(Repair.Kind.FULL));
         addUndo(120, new Repair(Repair.Kind.FULL));
-        assertDeletion(rulesVersion == 1, "gen6", 140);
+        assertReturn(true, 140, "gen6");
     }
 
     @Test
@@ -615,13 +605,13 @@ class CheckerTest {
         mailbox.emailsBySubject()
                 .get(SUBJECT)
                 .writes()
-                .add(move.withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_SHOWN)));
+                .add(move.withSource(new Write.Source("Junk", toInterval(25, 27), Write.BodyState.NOT_FETCHED_ALONE)));
     }
 
-    /** Undo u2 leaves a pending return, which overrides the EXPUNGE at 64 ms. */
+    /** Undo u2 leaves a guard, which overrides the EXPUNGE at 64 ms. */
     private void addReturnAfterCutover() {
         moveOutOfJunk();
-        addUndo(40, new Repair(Repair.Kind.FULL), 3);
+        addUndo(40, new Repair(Repair.Kind.FULL));
         addDeletion(60);
     }
 
@@ -649,15 +639,6 @@ class CheckerTest {
         addWrite(Write.Verb.ADD_FLAG, flag, start, Outcome.ACKNOWLEDGED);
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
         writes.add(writes.removeLast().withSource(new Write.Source("Archive", toInterval(35, 37), bodyState)));
-    }
-
-    /** Requires that INBOX is accepted only without the email if {@code isDeleted}, and otherwise only with it. */
-    private void assertDeletion(boolean isDeleted, String keyword, long readStart) {
-        assertThat(listBrokenPromisesWith("INBOX", readStart, toNotice(2)).contains(Promise.TIMELINE_NEVER_REGRESSES))
-                .isEqualTo(!isDeleted);
-        assertThat(listBrokenPromisesWith("INBOX", readStart, toNotice(2), toMessage(3, keyword))
-                        .contains(Promise.READS_ARE_NEVER_STALE))
-                .isEqualTo(isDeleted);
     }
 
     private void addDeletion(long start) {
@@ -719,18 +700,13 @@ class CheckerTest {
     }
 
     private void addUndo(Interval commit) {
-        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true, new Repair(Repair.Kind.FULL), 2));
+        undos.add(new UndoHistory("u1", 3, toInterval(5, 100), commit, true, new Repair(Repair.Kind.FULL), 4));
     }
 
     /** Adds the undo after the last one, whose commit lasts 10 ms. */
     private void addUndo(long commitStart, Repair repair) {
-        addUndo(commitStart, repair, 2);
-    }
-
-    private void addUndo(long commitStart, Repair repair, int rulesVersion) {
         Interval commit = toInterval(commitStart, commitStart + 10);
-        undos.add(new UndoHistory(
-                "u" + (undos.size() + 1), undos.size() + 3, commit, commit, false, repair, rulesVersion));
+        undos.add(new UndoHistory("u" + (undos.size() + 1), undos.size() + 3, commit, commit, false, repair, 4));
     }
 
     private List<Promise> listBrokenPromisesWith(String folder, long start, Listing.Message... messages) {
