@@ -11,12 +11,12 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.proto.CutoverBatch;
 import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.MailboxCutover;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.ShardUndo;
-import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
@@ -37,7 +37,7 @@ final class ManualCutovers implements ShardUndo.Factory {
             long folderId = mailbox.getFolders().find(source).getId();
             MailboxDiff.Builder diff = MailboxDiff.newBuilder();
             uids.stream().forEach(uid -> {
-                Message message = mailbox.getMessages().find(folderId, uid).toMessage(source);
+                Message message = mailbox.toMessage(mailbox.getMessages().find(folderId, uid));
                 Message repaired = repair.apply(message);
                 ChangeRecord.Builder change = diff.addChangesBuilder()
                         .setKind(ChangeKind.CHANGE_KIND_REMOVED)

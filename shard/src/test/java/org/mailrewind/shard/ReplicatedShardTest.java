@@ -48,7 +48,7 @@ import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.raft.node.JRaftNode;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -56,14 +56,15 @@ import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
-import org.mailrewind.shard.undo.UndoService;
+import org.mailrewind.shard.recovery.GapService;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
-import org.mailrewind.store.kv.CopyMarker;
-import org.mailrewind.store.kv.Database;
+import org.mailrewind.store.database.CopyMarker;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.Snapshot;
+import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.kv.Snapshot;
-import org.mailrewind.store.kv.StorageEngine;
-import org.mailrewind.store.kv.WriteBuffer;
 
 /** Shards with three replicas, on real Raft groups and an in-memory network. */
 @Timeout(180)

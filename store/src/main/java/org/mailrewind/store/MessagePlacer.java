@@ -1,63 +1,88 @@
 package org.mailrewind.store;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 
 /** Gives a changed message its UID and MODSEQ. Live verbs and cutovers differ only in where those come from. */
-abstract class MessagePlacer {
+public abstract class MessagePlacer {
     private final ShardReader shard;
 
-    MessagePlacer(ShardReader shard) {
+    public MessagePlacer(ShardReader shard) {
         this.shard = shard;
     }
 
-    abstract long getFolderId(String name);
+    protected abstract long getFolderId(String name);
 
-    abstract long allocateUid(long folderId);
+    protected abstract long allocateUid(long folderId);
 
     /** Returns the MODSEQ of this change in a folder. */
-    abstract long getModseq(long folderId);
+    protected abstract long getModseq(long folderId);
 
     /** Returns the arrival of a message that this change puts into a folder. */
-    abstract Arrival getArrival();
+    protected abstract Arrival getArrival();
 
-    /** Returns the undo whose cutover makes the change, or zero. */
-    abstract long getCutoverUndo();
+    /** Returns the number of the cutover that makes the change, or zero. */
+    protected abstract long getCutoverNumber();
+
+    /** Returns the {@link StoredGuard#undo} of the family that includes {@code emailId}. */
+    protected abstract long getGuardUndo(EmailId emailId);
 
     /** Returns whether the verb names the message through a retired UID. */
-    abstract boolean isForwarded(StoredMessage message);
+    protected abstract boolean isForwarded(StoredMessage message);
 
     /** Records that the message's present UID leads to it from now on. */
-    abstract void forwardUid(StoredMessage message, UidRedirect.State state);
+    protected abstract void forwardUid(StoredMessage message, UidRedirect.State state);
 
     /** Returns the row of {@code message}, whose previous row is {@code before}. */
-    final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
+    public final StoredMessage place(@Nullable StoredMessage before, Message message, EmailTable emails) {
         long folderId = getFolderId(message.folder());
+        StoredGuard guard = toStoredGuard(message);
         if (before == null) {
-            return relocate(StoredMessage.create(message, emails.get(message.emailId())), folderId, 0);
+            return relocate(StoredMessage.create(message, emails.get(message.emailId()), guard), folderId, 0);
         }
         if (before.folderId() != folderId) {
-            return relocate(before.withState(message, 0), folderId, retireUid(before, message));
+            return relocate(before.withState(message, guard, 0), folderId, retireUid(before, message));
         }
         return before.withState(
-                message, Flags.areEqual(before.flags(), message.flags()) ? before.modseq() : getModseq(folderId));
+                message,
+                guard,
+                Flags.areEqual(before.flags(), message.flags()) ? before.modseq() : getModseq(folderId));
+    }
+
+    private @Nullable StoredGuard toStoredGuard(Message message) {
+        Guard guard = message.guard();
+        return guard == null
+                ? null
+                : new StoredGuard(
+                        guard.isHomeDeleted() ? guard.deletedHomeId() : getFolderId(guard.home()),
+                        guard.hadSeenFlag(),
+                        guard.isFromForwarding(),
+                        guard.familyId(),
+                        getGuardUndo(guard.familyId() == 0 ? message.emailId() : new EmailId(guard.familyId())));
+    }
+
+    /** Returns {@link UidRedirect#isLegacy} for the redirects of this change. */
+    protected final boolean isLegacy() {
+        return !shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
     }
 
     /** Lets the shard refuse to copy or move a message that a cutover removes, if a client can know its UID. */
-    final void recordRemoval(StoredMessage message) {
-        if (getCutoverUndo() != 0 && storesRedirectState() && message.isKnownToClients()) {
+    public final void recordRemoval(StoredMessage message) {
+        if (getCutoverNumber() != 0 && storesRedirectState() && message.isKnownToClients()) {
             forwardUid(message, UidRedirect.State.REMOVED);
         }
     }
 
-    final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceUndo) {
+    final StoredMessage relocate(StoredMessage message, long folderId, long forwardedSinceCutover) {
         long uid = checkUid(allocateUid(folderId));
-        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceUndo, getArrival());
+        return message.withLocation(folderId, uid, getModseq(folderId), forwardedSinceCutover, getArrival());
     }
 
-    static long checkUid(long uid) {
+    public static long checkUid(long uid) {
         if (uid > Folder.MAX_UID) {
             throw new IllegalStateException("the folder has used all its UIDs; move its messages to a new folder");
         }
@@ -73,15 +98,15 @@ abstract class MessagePlacer {
         return shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
-    /** Returns the moved message's {@code forwardedSinceUndo}. */
+    /** Returns the moved message's {@code forwardedSinceCutover}. */
     private long retireUid(StoredMessage message, Message moved) {
-        if (getCutoverUndo() == 0 || !needsRedirect(message)) {
-            return isForwarded(message) ? message.forwardedSinceUndo() : 0;
+        if (getCutoverNumber() == 0 || !needsRedirect(message)) {
+            return isForwarded(message) ? message.forwardedSinceCutover() : 0;
         }
         boolean keepsDeleted =
                 Flags.hasAny(message.flags(), Flags.DELETED) && Flags.hasAny(moved.flags(), Flags.DELETED);
         UidRedirect.State state = keepsDeleted ? UidRedirect.State.MARKED_DELETED : UidRedirect.State.MOVED;
         forwardUid(message, storesRedirectState() ? state : UidRedirect.State.UNKNOWN);
-        return message.forwardedSinceUndo() != 0 ? message.forwardedSinceUndo() : getCutoverUndo();
+        return message.forwardedSinceCutover() != 0 ? message.forwardedSinceCutover() : getCutoverNumber();
     }
 }

@@ -38,7 +38,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** A filter version, with the undo whose commit activated it or zero. */
     public record StoredFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {}
 
-    final Rows rows;
+    public final Rows rows;
     private volatile SaltRange cachedSaltRange = SaltRange.EMPTY;
 
     ShardReader(Rows rows) {
@@ -340,8 +340,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return head == null || head.reclaimed ? null : new StoredMailbox(this, rows, id, head);
     }
 
-    @Nullable
-    MailboxHead findHead(MailboxId id) {
+    public @Nullable MailboxHead findHead(MailboxId id) {
         byte[] value = rows.get(STATE, Keys.of(id, Keys.HEAD));
         if (value == null) {
             return null;
@@ -402,7 +401,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         // A release that changes any verdict must exclude the deliveries before its feature level here.
         return switch (getFeatureLevel()) {
             case RELEASE_0_1, RELEASE_0_2 -> Long.MAX_VALUE;
-            case RELEASE_0_3 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
+            case RELEASE_0_3, RELEASE_0_4 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
         };
     }
 

@@ -5,6 +5,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
@@ -16,16 +17,16 @@ import org.mailrewind.store.kv.Rows;
 
 /** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */
 public sealed class StoredMailbox permits MailboxWriter {
-    final ShardReader reader;
-    final Rows rows;
-    final MailboxId id;
-    final MailboxHead head;
-    final FolderTable folders;
-    final MessageTable messages;
-    final EmailTable emails;
-    final HistoryTable history;
+    public final ShardReader reader;
+    public final Rows rows;
+    public final MailboxId id;
+    public final MailboxHead head;
+    public final FolderTable folders;
+    public final MessageTable messages;
+    public final EmailTable emails;
+    public final HistoryTable history;
 
-    StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
+    public StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
         this.reader = reader;
         this.rows = head.stageState == MailboxHead.STAGE_PUBLISHED ? new OverlayRows(baseRows, true) : baseRows;
         this.id = id;
@@ -63,9 +64,14 @@ public sealed class StoredMailbox permits MailboxWriter {
         return head.stageState == MailboxHead.STAGE_OPEN;
     }
 
-    /** Returns the number of the last undo that cut this mailbox over, or zero. */
-    public long getLastUndo() {
-        return head.lastUndo;
+    /** Returns the {@linkplain AppliedUndos number} of the mailbox's last cutover, or zero. */
+    public long getLastCutover() {
+        return head.undos.lastCutover();
+    }
+
+    /** See {@link AppliedUndos#contains}. */
+    public boolean hasAppliedUndo(long undo) {
+        return head.undos.contains(undo);
     }
 
     /** Returns whether a staged cutover has rows that are not yet folded or deleted. */
@@ -130,13 +136,26 @@ public sealed class StoredMailbox permits MailboxWriter {
     /** Like {@link #listMessages}, in constant memory. */
     public void forEachMessage(String folder, Consumer<Message> visitor) {
         messages.visit(folders.get(folder).id, 1, Folder.MAX_UID, message -> {
-            visitor.accept(message.toMessage(folder));
+            visitor.accept(toMessage(message));
             return true;
         });
     }
 
+    /** Returns every message of the emails, oldest first. It can take one scan of the mailbox. */
+    public List<Message> findMessagesOfEmails(Set<EmailId> emailIds) {
+        return new EmailMessageSearch(this, emailIds)
+                .findMessages(List.of(), Long.MAX_VALUE).stream()
+                        .map(this::toMessage)
+                        .toList();
+    }
+
+    /** Returns the ids of the messages whose guard has {@code familyId}, which is not zero, in ascending order. */
+    public List<MessageId> listFamilyMessageIds(long familyId) {
+        return messages.listFamilyMessageIds(familyId);
+    }
+
     public Message toMessage(StoredMessage message) {
-        return message.toMessage(folders.get(message.folderId()).name);
+        return message.toMessage(folders);
     }
 
     public boolean isDiscarded(EmailId emailId) {

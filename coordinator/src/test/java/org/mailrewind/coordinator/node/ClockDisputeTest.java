@@ -26,7 +26,7 @@ import org.mailrewind.raft.LocalRaftGroup;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
-import org.mailrewind.raft.jraft.JRaftNode;
+import org.mailrewind.raft.node.JRaftNode;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -56,6 +56,7 @@ class ClockDisputeTest {
     void nothingIsLoggedUntilTheClocksAgree(@TempDir Path directory) throws Exception {
         StorageAgent agent = startNode(NODES.getFirst(), directory, InstantSource.system());
         startNode(NODES.getLast(), directory, () -> Instant.now().plus(clockError));
+        agent.initializeCluster();
         // It exceeds the time for which a node with a disputed clock delays its replicas.
         assertThatThrownBy(() -> agent.getCoordinatorClient().call(REQUEST, Duration.ofSeconds(20)))
                 .isInstanceOf(UnavailableException.class);

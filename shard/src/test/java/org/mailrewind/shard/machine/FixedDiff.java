@@ -10,11 +10,10 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeRoot;
-import org.mailrewind.store.CutoverSource;
-import org.mailrewind.store.EncodedPart;
-import org.mailrewind.store.PartApplier;
-import org.mailrewind.store.PartBuilder;
-import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.CutoverSource;
+import org.mailrewind.store.cutover.EncodedPart;
+import org.mailrewind.store.cutover.PartApplier;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /** A diff for a mailbox whose changed messages no live write touches. */
 record FixedDiff(MailboxDiff layoutDiff, NavigableMap<Long, ChangeRecord> changes) implements CutoverSource {
@@ -25,8 +24,8 @@ record FixedDiff(MailboxDiff layoutDiff, NavigableMap<Long, ChangeRecord> change
 
     /** Applies parts until the test mailbox is cut over. A staged cutover is not folded. */
     void cutOver(TestShard shard, long undo, int maxDirectChangeCount) {
-        PartBuilder builder = new PartBuilder(maxDirectChangeCount);
-        while (shard.readMailbox(StoredMailbox::getLastUndo) < undo) {
+        PartBuilder builder = new PartBuilder(maxDirectChangeCount, undo);
+        while (!shard.readMailbox(mailbox -> mailbox.hasAppliedUndo(undo))) {
             applyNextPart(shard, undo, builder);
         }
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.linesOf;
@@ -41,6 +42,11 @@ class ModuleOrderTest {
     }
 
     @Test
+    void packagesHaveNoCycles() {
+        slices().matching("org.mailrewind.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
     void theTableListsEveryProductModule() {
         assertThat(CLASSES.getPackage("org.mailrewind").getSubpackages())
                 .extracting(JavaPackage::getRelativeName)
@@ -51,6 +57,14 @@ class ModuleOrderTest {
     @Test
     void protocolModulesReachShardsOnlyThroughTheClient() {
         forbidDependencies(List.of("imap", "smtp"), List.of("coordinator", "shard", "store", "raft", "replay"));
+    }
+
+    @Test
+    void raftPackagesHaveNoCycles() {
+        slices().matching("org.mailrewind.(raft).(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
     }
 
     @Test
@@ -92,7 +106,17 @@ class ModuleOrderTest {
     private static void allowShardDependencies(String source, String... targets) {
         String root = "org.mailrewind.shard";
         Stream<String> forbidden = Stream.of(
-                        "machine", "undo", "undo.pacing", "undo.state", "undo.worker", "undo.leader", "undo.rescan")
+                        "replica",
+                        "request",
+                        "maintenance",
+                        "recovery",
+                        "machine",
+                        "undo",
+                        "undo.pacing",
+                        "undo.state",
+                        "undo.worker",
+                        "undo.leader",
+                        "undo.rescan")
                 .filter(layer -> !layer.equals(source) && !List.of(targets).contains(layer))
                 .map(layer -> root + "." + layer);
         noClasses()

@@ -5,13 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.PendingReturns;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.store.CutoverSource;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.cutover.CutoverSource;
 import org.mailrewind.store.notice.EmailDescriptions;
 
 /** Gives the store the diff of a replayer that has caught up with {@code mailbox}. */
@@ -39,11 +38,6 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     @Override
     public List<TrackedId> listTrackedIdCorrections() {
         return replayer.listTrackedIdCorrections(mailbox);
-    }
-
-    @Override
-    public PendingReturns computePendingReturns() {
-        return replayer.getReplay().computePendingReturns();
     }
 
     @Override

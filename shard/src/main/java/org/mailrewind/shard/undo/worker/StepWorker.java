@@ -24,9 +24,9 @@ import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.PartBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,7 +156,7 @@ public final class StepWorker {
             try {
                 StoredMailbox mailbox = view.findMailbox(id);
                 // A skip comes too late for a cutover that is published, but whose overlay is not folded yet.
-                if (mailbox == null || (isSkipped(id) && mailbox.getLastUndo() < plan.getUndo())) {
+                if (mailbox == null || (isSkipped(id) && !mailbox.hasAppliedUndo(plan.getUndo()))) {
                     return FINISHED;
                 }
                 return state.getStep() == UndoStep.UNDO_STEP_COMMIT ? buildPart(mailbox) : replayMailbox(mailbox);
