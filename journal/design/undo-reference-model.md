@@ -56,3 +56,22 @@ On a 32-core machine that other work kept at a load of 35 to 220, so the times a
 | The same scenarios, seeds 1 to 26,000, on the store shortly before `3b795c4` | 650,000 histories. No violation; seed 4,933 stopped as described above. |
 | Seeds 26,001 to 40,000, on `0ce7080`, 24 threads | The other 350,000 of the million: 11,143,544 verbs, 924,441 cutovers, 232,014 forwarded UIDs. No violation; 841 s. |
 | `UndoCyclesIT` | 20 undos over 12 mailboxes, with 2,680 changes and 302 writes to forwarded UIDs. Every mailbox equalled the model after each; 92 s. |
+
+## The port for release 0.4.0
+
+The rules were replaced, so `systemtests.reference` was written again, from `tests/undo-model` and the specification, before the product's code existed.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which families does the port replay? | The affected ones, as the Python model and the product do; or all, from the empty mailbox. | All. Invariant 8 says that both agree, so the comparison checks rules 2 and 3 instead of repeating them. |
+| Is the port right? | | It passes the Python model's examples, from the same files. On 20,000 random histories it first differed in 145. In 134 the Python model gave INBOX ordinal 0 live, unlike the server, and was corrected. In the other 11 the two test drivers stop forwarding a retired UID at different steps. |
+| How is a mismatch minimized? | Shrink a `Scenario`, whose 25 mailboxes share their undos; or add histories of steps. | Steps. Any subsequence of them is a valid history, so removing one at a time works, and the result can be pasted into an examples file. `Scenario` stays for UIDs, notices, staging and interference. |
+| How is a disabled rule detected? | Search up to 150,000 histories per rule, as before; or pin a seed. | Pinned seeds. If the generator changes, the failure message has the new seed. |
+
+The Java invariants run on 1,000,000 histories of the port found two losses in the rules themselves:
+[returned mail](../bugs/returned-mail-is-not-shown-again.md) and [stale uploads](../bugs/stale-upload-ends-guard.md). Both come from
+what the Python driver simplifies: it logs every `Fetch`, and its uploads name their true source.
+
+The fault checker had 400 lines of "may" and "must" predicates over the cutovers' intervals. It now enumerates the orders of one email's writes and cutovers
+(`GuardedDeletion`), which also checks that opened and deleted mail stays deleted. For an undo of release 0.3.0 in the upgrade suite it accepts
+either release's treatment of `\Seen` and of a return's revert; it no longer models 0.1.0 and 0.2.0.

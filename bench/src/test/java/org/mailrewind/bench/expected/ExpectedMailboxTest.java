@@ -63,7 +63,7 @@ class ExpectedMailboxTest {
         int filedIndex = mailbox.addMessage(MailKind.PHISHING);
         mailbox.assignProjectName();
         mailbox.apply(filedIndex, state -> state.move(Folder.INBOX, Folder.PROJECT));
-        mailbox.deleteProjectFolder();
+        mailbox.deleteProjectFolder(_ -> {});
         mailbox.openUndo();
         mailbox.finishUndo();
         assertThat(mailbox.getState(filedIndex).getLive().folder()).isEqualTo(Folder.NONE);

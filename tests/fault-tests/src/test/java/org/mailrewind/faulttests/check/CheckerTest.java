@@ -180,7 +180,7 @@ class CheckerTest {
         addUndo(30, new Repair(Repair.Kind.FULL));
         addMoveFromJunk(50);
         addDeletion(60);
-        assertReturn(true, 90, "gen4");
+        assertReturn(true, 90, isUnread ? new String[] {"gen4"} : new String[] {"gen4", "\\Seen"});
     }
 
     @ParameterizedTest
@@ -616,8 +616,8 @@ class CheckerTest {
     }
 
     /** Requires that INBOX is accepted only with the email if {@code isReturned}, and otherwise only without it. */
-    private void assertReturn(boolean isReturned, long readStart, String keyword) {
-        assertThat(isStateAccepted("INBOX", readStart, toMessage(3, keyword))).isEqualTo(isReturned);
+    private void assertReturn(boolean isReturned, long readStart, String... flags) {
+        assertThat(isStateAccepted("INBOX", readStart, toMessage(3, flags))).isEqualTo(isReturned);
         assertThat(isStateAccepted("INBOX", readStart)).isEqualTo(!isReturned);
     }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.systemtests.reference.Rule;
@@ -29,10 +30,47 @@ import org.mailrewind.systemtests.steps.Example;
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
     /** For each rule, a seed of {@link Comparison#generateHistory} whose result needs it. */
-    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries();
-
-    /** It is among the seeds that {@link #storeMatchesModel} runs with every rule. */
-    private static final long SUPERSEDING_FILTER_SEED = 1;
+    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(
+            Map.entry(Rule.REPAIRED_FILTER, 0),
+            Map.entry(Rule.REVERTS, 43),
+            Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, -1),
+            Map.entry(Rule.LIVE_ORDINALS, 14),
+            Map.entry(Rule.INBOX_ORDINAL_FIRST, 83),
+            Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 6626),
+            Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 7568),
+            Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 60),
+            Map.entry(Rule.RECORDED_SKIP, 7),
+            Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 213),
+            Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),
+            Map.entry(Rule.FLAGGING_MOVES, 134),
+            Map.entry(Rule.TRANSFER_CLEARS_DELETED, 110),
+            Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 840),
+            Map.entry(Rule.SUBSTITUTION, 264),
+            Map.entry(Rule.REINSTATEMENT, 1),
+            Map.entry(Rule.REPLACEMENT, 3),
+            Map.entry(Rule.GUARD_AT_DELIVERY, 6),
+            Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 70),
+            Map.entry(Rule.GUARD_AT_CUTOVER, 148),
+            Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 134),
+            Map.entry(Rule.END_BY_OPENING, 92),
+            Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 88),
+            Map.entry(Rule.END_BY_RESCUE, 49),
+            Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 107),
+            Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 1093),
+            Map.entry(Rule.END_AT_HOME, 2),
+            Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 12893),
+            Map.entry(Rule.END_BY_DISPOSAL, 111),
+            Map.entry(Rule.END_NEEDS_CURRENT_UID, 35),
+            Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 12),
+            Map.entry(Rule.RETURN_AT_CUTOVER, 6),
+            Map.entry(Rule.RETURN_LIVE, 8),
+            Map.entry(Rule.RETURN_IN_REPLAY, 67),
+            Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 4343),
+            Map.entry(Rule.RELIANCE, 55),
+            Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 228),
+            Map.entry(Rule.SEVERAL_MESSAGES, 190),
+            Map.entry(Rule.DUPLICATE_LIMIT, 1),
+            Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 54));
 
     @AfterAll
     static void checkMemoryIsReleased() {
@@ -99,7 +137,9 @@ final class UndoPropertyTest {
 
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUPERSEDING_FILTER_RUNS_AGAIN")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"SUPERSEDING_FILTER_RUNS_AGAIN", "NO_DISCARD_OUTSIDE_RANGE"})
     void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
         List<String> steps = Comparison.generateHistory(HISTORY_SEEDS.get(rule));
         try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
@@ -110,14 +150,11 @@ final class UndoPropertyTest {
         }
     }
 
-    /** No step activates a filter during an undo, so this rule needs a {@link Scenario}. */
-    @Test
-    void comparisonFailsWithoutSupersedingFilter(@TempDir Path directory) {
-        assertThatThrownBy(() -> Scenario.run(
-                        SUPERSEDING_FILTER_SEED,
-                        directory,
-                        Set.of(Rule.SUPERSEDING_FILTER_RUNS_AGAIN),
-                        new Statistics()))
+    /** The steps cannot express what these rules need. {@link #storeMatchesModel} runs the same seeds with every rule. */
+    @ParameterizedTest
+    @CsvSource({"SUPERSEDING_FILTER_RUNS_AGAIN, 1", "NO_DISCARD_OUTSIDE_RANGE, 1"})
+    void scenarioFailsWithoutRule(Rule rule, long seed, @TempDir Path directory) {
+        assertThatThrownBy(() -> Scenario.run(seed, directory, Set.of(rule), new Statistics()))
                 .isInstanceOf(Checker.Violation.class);
     }
 

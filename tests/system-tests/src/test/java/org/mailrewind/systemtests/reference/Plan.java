@@ -103,7 +103,7 @@ final class Plan {
             trackingPositionsByThread.put(deliver.header().thread(), entry.position());
             correctingUndosByThread.remove(deliver.header().thread());
         }
-        if (result.verdict().isEmpty()) {
+        if (result.verdict().isEmpty() || (deliver.firstEmailId() != 0 && !isEnabled(Rule.REPEAT_OF_DISCARDED_EMAIL))) {
             discardedPositions.add(entry.position());
             return Map.of();
         }
