@@ -22,6 +22,7 @@ public final class DeliveryOutline {
     private long filterVersion;
     private long repeatOf;
     private boolean isDuplicate;
+private int folderCount;
     private Verdict verdict = Verdict.getDefaultInstance();
 
     DeliveryOutline(FieldScanner in) {
@@ -40,6 +41,7 @@ public final class DeliveryOutline {
         filterVersion = 0;
         repeatOf = 0;
         isDuplicate = false;
+folderCount = 0;
         verdict = Verdict.getDefaultInstance();
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
@@ -52,7 +54,8 @@ public final class DeliveryOutline {
                 case Deliver.FILTER_VERSION_FIELD_NUMBER -> filterVersion = in.value;
                 case Deliver.REPEAT_OF_FIELD_NUMBER -> repeatOf = in.value;
                 case Deliver.DUPLICATE_FIELD_NUMBER -> isDuplicate = in.value != 0;
-                default -> {}
+                case Deliver.FOLDERS_FIELD_NUMBER -> folderCount++;
+default -> {}
             }
         }
         return this;
@@ -99,7 +102,13 @@ public final class DeliveryOutline {
         return repeatOf != 0;
     }
 
-    boolean isDuplicate() {
+    public boolean isDuplicate() {
         return isDuplicate;
     }
+
+
+/** Returns the number of folders that the delivery filed the email into live. */
+public int getFolderCount() {
+return folderCount;
+}
 }

@@ -4,11 +4,11 @@ import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.LayoutEventKind;
 
 /** Operations on the layout events of history records. */
-final class LayoutEvents {
+public final class LayoutEvents {
     private LayoutEvents() {}
 
     /** Returns the event that reverses {@code event}. */
-    static LayoutEvent invert(LayoutEvent event) {
+    public static LayoutEvent invert(LayoutEvent event) {
         LayoutEvent.Builder inverse = event.toBuilder();
         switch (event.getKind()) {
             case LAYOUT_EVENT_KIND_FOLDER_CREATED -> inverse.setKind(LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_REMOVED);

@@ -1,9 +1,9 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.HistoryRecords;
 import java.util.ArrayList;
 import java.util.List;
 import org.mailrewind.model.Message;
-import org.mailrewind.model.VerbApplier;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -25,7 +25,7 @@ public final class LiveImages {
             cutover.getDiff().getHiddenChangesList().forEach(change -> images.add(convertChange(change)));
         }
         if (cutover.getHasNotice()) {
-            Message notice = VerbApplier.createNotice(record.getPosition());
+            Message notice = HistoryRecords.createNotice(record.getPosition());
             images.add(MessageImages.newBuilder()
                     .setMessageId(notice.id().value())
                     .setEmailId(notice.emailId().value())

@@ -1,5 +1,11 @@
 package org.mailrewind.replay;
 
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.GuardImage;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.mailrewind.model.proto.Move;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +26,10 @@ import org.mailrewind.model.proto.Verb;
 public final class RecordOutline {
     private static final DecodingCache<String> FOLDER_NAMES = new DecodingCache<>(bytes -> new String(bytes, UTF_8));
 
-    private final FieldScanner in = new FieldScanner();
+    /** The number is the same in each action that {@link #readActionFolder} reads. */
+private static final int ACTION_FOLDER_FIELD_NUMBER = Move.DESTINATION_FIELD_NUMBER;
+
+private final FieldScanner in = new FieldScanner();
     private final DeliveryOutline delivery = new DeliveryOutline(in);
     private int recordStart;
     private int recordEnd;
@@ -30,8 +39,7 @@ public final class RecordOutline {
     private long operationId;
     private int clientAddressStart;
     private int clientAddressEnd;
-    private int verbStart;
-    private int verbEnd;
+    
     private int actionNumber;
     private int actionStart;
     private int actionEnd;
@@ -43,6 +51,10 @@ public final class RecordOutline {
 
     private int messageCount;
 
+// Computed on demand.
+private @Nullable HistoryRecord record;
+private @Nullable List<MessageImages> images;
+
     /** Reads the record from {@code start} to {@code end} exclusive, which must not change until the next call. */
     public RecordOutline read(byte[] array, int start, int end) {
         in.bytes = array;
@@ -53,11 +65,13 @@ public final class RecordOutline {
         operationId = 0;
         clientAddressStart = 0;
         clientAddressEnd = 0;
-        verbEnd = 0;
+        
         actionNumber = 0;
         hasLayoutEvents = false;
         lastUndo = 0;
         messageCount = 0;
+record = null;
+images = null;
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
                 case HistoryRecord.POSITION_FIELD_NUMBER -> position = in.value;
@@ -77,17 +91,28 @@ public final class RecordOutline {
         return this;
     }
 
-    /** Parses the whole record. */
-    public HistoryRecord parseRecord() {
-        return FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
-    }
+/** Parses the whole record, at most once. */
+public HistoryRecord parseRecord() {
+if (record == null) {
+record = FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
+}
+return record;
+}
+
+/** Returns {@link LiveImages#list} of the record. */
+public List<MessageImages> parseImages() {
+if (images == null) {
+images = LiveImages.list(parseRecord());
+}
+return images;
+}
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
     public DeliveryOutline readDelivery() {
         return delivery.read(position, timeMs, lastUndo, actionStart, actionEnd);
     }
 
-    long getPosition() {
+    public long getPosition() {
         return position;
     }
 
@@ -104,56 +129,64 @@ public final class RecordOutline {
         return action == null ? Verb.ActionCase.ACTION_NOT_SET : action;
     }
 
-    boolean hasLayoutEvents() {
+    public boolean hasLayoutEvents() {
         return hasLayoutEvents;
     }
 
-    boolean hasSkippedMessage() {
-        return hasNamedMessageField(NamedMessage.SKIPPED_FIELD_NUMBER);
-    }
+/** Returns false if no cutover came before the verb, which then has neither guards nor forwarded messages. */
+public boolean followsCutover() {
+return lastUndo != 0;
+}
 
-    boolean hasPendingReturn() {
-        return hasNamedMessageField(NamedMessage.PENDING_RETURN_FIELD_NUMBER);
-    }
+/** Returns the destination of an Append, Copy or Move, or the folder that a folder verb or a ConfirmSeen acts on. */
+public String readActionFolder() {
+for (in.offset = actionStart; in.offset < actionEnd; ) {
+if (in.readField(actionEnd) == ACTION_FOLDER_FIELD_NUMBER) {
+return FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
+}
+}
+return "";
+}
 
-    /** Requires that {@code fieldNumber} is never set before the mailbox's first cutover. */
-    private boolean hasNamedMessageField(int fieldNumber) {
-        if (lastUndo == 0) {
-            return false;
-        }
-        for (in.offset = verbStart; in.offset < verbEnd; ) {
-            if (in.readField(verbEnd) == Verb.MESSAGES_FIELD_NUMBER) {
-                for (int end = in.enterField(); in.offset < end; ) {
-                    if (in.readField(end) == fieldNumber) {
-                        return true;
-                    }
-                }
-            }
-        }
-        return false;
-    }
+/** Returns whether the guard in one of the images, other than a Cutover's, has a family id. */
+public boolean hasFamilyId() {
+for (int index = 0; index < messageCount && followsCutover(); index++) {
+int end = imageBounds[2 * index + 1];
+for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
+if (isImageField(in.readField(end)) && readImageFamilyId() != 0) {
+return true;
+}
+}
+}
+return false;
+}
 
-    /** Returns the number of messages that have images. */
-    int getMessageCount() {
-        return messageCount;
-    }
+/** Visits the email of each image and of a delivery, possibly several times. {@code visitor} must not use this outline. */
+public void visitEmailIds(LongConsumer visitor) {
+if (actionNumber == Verb.DELIVER_FIELD_NUMBER) {
+long emailId = messageCount > 0 ? getEmailId(0) : findNumber(actionStart, actionEnd, Deliver.REPEAT_OF_FIELD_NUMBER);
+visitor.accept(emailId == 0 ? position : emailId);
+} else if (actionNumber == Verb.CUTOVER_FIELD_NUMBER) {
+parseImages().forEach(image -> visitor.accept(image.getEmailId()));
+} else {
+for (int index = 0; index < messageCount; index++) {
+visitor.accept(getEmailId(index));
+}
+}
+}
 
-    long getMessageId(int index) {
-        return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.MESSAGE_ID_FIELD_NUMBER);
-    }
 
-    long getEmailId(int index) {
+
+    private long getEmailId(int index) {
         return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
     }
 
     /** Returns whether the folder of each before and after image satisfies {@code predicate}. */
-    boolean testAllFolders(Predicate<String> predicate) {
+    public boolean testAllFolders(Predicate<String> predicate) {
         for (int index = 0; index < messageCount; index++) {
             int end = imageBounds[2 * index + 1];
             for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
-                int fieldNumber = in.readField(end);
-                if ((fieldNumber == MessageImages.BEFORE_FIELD_NUMBER
-                                || fieldNumber == MessageImages.AFTER_FIELD_NUMBER)
+                if (isImageField(in.readField(end))
                         && !predicate.test(readImageFolder())) {
                     return false;
                 }
@@ -162,7 +195,21 @@ public final class RecordOutline {
         return true;
     }
 
-    private String readImageFolder() {
+    private static boolean isImageField(int fieldNumber) {
+return fieldNumber == MessageImages.BEFORE_FIELD_NUMBER || fieldNumber == MessageImages.AFTER_FIELD_NUMBER;
+}
+
+private long readImageFamilyId() {
+long familyId = 0;
+for (int end = in.enterField(); in.offset < end; ) {
+if (in.readField(end) == MessageImage.GUARD_FIELD_NUMBER) {
+familyId = findNumber(in.valueStart, in.offset, GuardImage.FAMILY_ID_FIELD_NUMBER);
+}
+}
+return familyId;
+}
+
+private String readImageFolder() {
         String folder = "";
         for (int end = in.enterField(); in.offset < end; ) {
             if (in.readField(end) == MessageImage.FOLDER_FIELD_NUMBER) {
@@ -174,8 +221,7 @@ public final class RecordOutline {
     }
 
     private void readVerb() {
-        verbEnd = in.enterField();
-        verbStart = in.offset;
+        int verbEnd = in.enterField();
         while (in.offset < verbEnd) {
             int fieldNumber = in.readField(verbEnd);
             if (fieldNumber != Verb.MESSAGES_FIELD_NUMBER) {

@@ -64,7 +64,7 @@ public record Repair(
                 null);
     }
 
-    /** Returns an open repair that changes nothing. A replay with it verifies the committed ones. */
+    /** Returns an open repair that changes nothing.  */
     public static Repair createEmpty(long undo, long rewindPosition) {
         return new Repair(undo, rewindPosition, OPEN, null, Set.of(), Set.of(), PositionRange.ALL, Set.of());
     }
@@ -74,12 +74,12 @@ public record Repair(
         return filterRange != null || rescanRange != null;
     }
 
-    boolean filtersDelivery(long position) {
+    public boolean filtersDelivery(long position) {
         return filterRange != null && position > rewindPosition && filterRange.contains(position);
     }
 
     /** Returns whether the repair names the verb's operation or client, which {@link #cancelsVerb} requires. */
-    boolean cancelsOrigin(RecordOutline outline) {
+    private boolean cancelsOrigin(RecordOutline outline) {
         return outline.getOperationId() != 0
                 ? cancelledOperations.contains(outline.getOperationId())
                 : !cancelledClients.isEmpty() && cancelledClients.contains(outline.getClientAddress());
@@ -87,21 +87,13 @@ public record Repair(
 
     /** Returns the address of the verb's client if the repair cancels the verb for that client, or else null. */
     public @Nullable ByteString findCancelledClient(RecordOutline outline) {
-        return outline.getOperationId() == 0 && cancelsOrigin(outline) && cancelsVerb(outline.parseRecord())
+        return outline.getOperationId() == 0 && cancelsVerb(outline)
                 ? outline.getClientAddress()
                 : null;
     }
 
-    boolean cancelsVerb(HistoryRecord record) {
-        if (record.getPosition() <= rewindPosition) {
-            return false;
-        }
-        if (record.getOperationId() != 0) {
-            return cancelledOperations.contains(record.getOperationId()) && Verbs.isCancellable(record.getVerb());
-        }
-        return !cancelledClients.isEmpty()
-                && clientRange.contains(record.getPosition())
-                && cancelledClients.contains(record.getClientAddress())
-                && Verbs.isCancellable(record.getVerb());
-    }
+public boolean cancelsVerb(RecordOutline outline) {
+long position = outline.getPosition();
+return position > rewindPosition && cancelsOrigin(outline) && (outline.getOperationId() != 0 || clientRange.contains(position)) && Verbs.isCancellable(outline.parseRecord().getVerb());
+}
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.proto.Verdict;
 
-/** Reads one mailbox's emails for a replay, while their deliveries are replayed. Arguments are valid during a call only. */
+/** Reads one mailbox's emails for one plan, while their deliveries are planned. Arguments are valid during a call only. */
 @FunctionalInterface
 public interface RepairFilter {
     /**
@@ -37,14 +37,13 @@ public interface RepairFilter {
     }
 
     /**
-     * Like {@link #evaluate}, for an {@code undo} whose rules version is below 3 and a delivery that a later repair decides.
-     * It changes only that filter's own tracked ids, which its remaining deliveries need.
+     * Like {@link #evaluate}, with the spam scanner's logged answer. Returns null if the rescan of {@code rescanUndo} has none
+     * for the email.
      *
-     * @param isDiscarded whether the later repair discards the email
+     * @param filterUndo the highest undo whose filter covers the delivery, or zero for the recorded filter version
      */
-    default Verdict evaluateReplaced(
-            long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
-        return evaluate(undo, delivery, folderExists);
+    default @Nullable Verdict evaluateRescanned(long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        throw new IllegalStateException("the replay has no access to the rescan of undo " + rescanUndo);
     }
 
     /** Returns whether a run has discarded an email whose live ids later deliveries may have found. */

@@ -7,36 +7,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.UndoRules;
 
 /** What one shard replays for an open undo. It is immutable, and shared by the replays of all its mailboxes. */
 public final class ReplayPlan {
     private final Map<Long, Repair> committedByUndo = new HashMap<>();
     private final Repair open;
-    private final UndoRules rules;
-    private final RulesVersion rulesVersion;
+    private final boolean isVerification;
     private final long startPosition;
     private final long reasonStartPosition;
 
     /**
      * @param committed the repairs of all earlier undos whose history is retained, in any order
-     * @param rulesVersion the version that the open undo's cutovers record
+     * @param isVerification whether to replay every family that the rules can, and not only the affected ones
      * @throws IllegalArgumentException if a needed repair reverts an undo that is not in {@code committed}
      */
-    public ReplayPlan(List<Repair> committed, Repair open, RulesVersion rulesVersion) {
-        this(committed, open, rulesVersion, new UndoRules());
-    }
-
-    ReplayPlan(List<Repair> committed, Repair open, RulesVersion rulesVersion, UndoRules rules) {
+    public ReplayPlan(List<Repair> committed, Repair open, boolean isVerification) {
         for (Repair repair : committed) {
-            if (repair.undo() >= open.undo()) {
-                throw new IllegalArgumentException("undo " + repair.undo() + " is not earlier than " + open.undo());
+            if (repair.undo() == open.undo()) {
+                throw new IllegalArgumentException("undo " + repair.undo() + " is both open and committed");
             }
             committedByUndo.put(repair.undo(), repair);
         }
         this.open = open;
-        this.rules = rules;
-        this.rulesVersion = rulesVersion;
+        this.isVerification = isVerification;
 
         long revertedStart = findRevertedStart(open);
         // Where both ranges exist, they start at the same position.
@@ -45,13 +38,13 @@ public final class ReplayPlan {
                 ? revertedStart
                 : Math.min(revertedStart, Math.max(open.rewindPosition(), filterRange.after()));
 
-        // Undos run one at a time, so a later undo ends later, and one pass from the latest reaches the fixed point.
+        // One pass from the undo that ended last reaches the fixed point.
         List<Repair> latestFirst = new ArrayList<>(committed);
-        latestFirst.sort(Comparator.comparingLong(Repair::undo).reversed());
+        latestFirst.sort(Comparator.comparingLong(Repair::cutoverEndPosition).thenComparingLong(Repair::undo).reversed());
         long start = Math.min(open.rewindPosition(), revertedStart);
         for (Repair repair : latestFirst) {
             if (repair.cutoverEndPosition() > start) {
-                start = Math.min(start, Math.min(repair.rewindPosition(), findRevertedStart(repair)));
+                start = Math.min(start, findSpanStart(repair));
             }
         }
         startPosition = start;
@@ -69,7 +62,7 @@ public final class ReplayPlan {
         return open;
     }
 
-    Repair getCommittedRepair(long undo) {
+    public Repair getCommittedRepair(long undo) {
         Repair repair = committedByUndo.get(undo);
         if (repair == null) {
             throw new IllegalArgumentException("undo " + undo + " is not among the committed undos of the replay plan");
@@ -77,16 +70,17 @@ public final class ReplayPlan {
         return repair;
     }
 
-    RulesVersion getRulesVersion() {
-        return rulesVersion;
-    }
+public boolean isVerification() {
+return isVerification;
+}
 
-    UndoRules getRules() {
-        return rules;
-    }
+/** Returns the position after which the span of {@code repair} starts. */
+public long findSpanStart(Repair repair) {
+return Math.min(repair.rewindPosition(), findRevertedStart(repair));
+}
 
     /** Returns the position after which rules count as reasons, unless the repair cancels an earlier verb. */
-    long getReasonStartPosition() {
+    public long getReasonStartPosition() {
         return reasonStartPosition;
     }
 

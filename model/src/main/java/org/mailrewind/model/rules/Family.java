@@ -28,10 +28,8 @@ public final class Family {
         messages = members.toArray(Message[]::new);
         messageCount = messages.length;
         Arrays.sort(messages, Comparator.comparing(Message::id));
-        for (int index = 0; index < messageCount && guard == null; index++) {
-            guard = messages[index].guard();
-        }
-    }
+        loadStoredGuard();
+}
 
     private Family(Family other) {
         messages = Arrays.copyOf(other.messages, Math.max(1, other.messageCount));
@@ -123,7 +121,15 @@ public final class Family {
         this.guard = guard;
     }
 
-    /** Returns the guard that each message must carry in the store. */
+    /** Sets the guard to the one that the messages carry. */
+public void loadStoredGuard() {
+guard = null;
+for (int index = 0; index < messageCount && guard == null; index++) {
+guard = messages[index].guard();
+}
+}
+
+/** Returns the guard that each message must carry in the store. */
     public @Nullable Guard computeStoredGuard() {
         if (guard == null) {
             return null;

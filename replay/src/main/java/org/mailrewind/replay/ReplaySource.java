@@ -1,0 +1,37 @@
+package org.mailrewind.replay;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import org.mailrewind.model.EmailId;
+import java.util.List;
+import org.mailrewind.model.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+/** One consistent view of a live mailbox, with its history and its emails. */
+public interface ReplaySource extends LiveMailboxView {
+    /** What two emails with the same bytes have in common, and a store knows without reading those. */
+    record ContentKey(long messageIdHash, int bodySizeBytes) {}
+
+    /** Visits the records after {@code position} in order. An outline is valid during the call only. */
+    void visitRecords(long position, Consumer<RecordOutline> visitor);
+
+    /** Returns the live messages of the emails, in any order. */
+    List<Message> listMessages(Set<EmailId> emailIds);
+
+    /** Returns the live messages whose guard has the nonzero {@code familyId}. */
+    List<Message> listGuardedMessages(long familyId);
+
+    /** Returns false if the mailbox has never been cut over. */
+    boolean mayHaveGuards();
+
+    boolean isDiscarded(EmailId id);
+
+    /** Returns null if the email's bytes are not stored. */
+    @Nullable ContentKey findContentKey(EmailId id);
+
+    /** Returns the emails that have a live message and the nonzero {@code messageIdHash}. */
+    List<EmailId> listLiveEmails(long messageIdHash);
+
+    /** Returns a digest of the email's bytes, without the header fields that synchronizers add. */
+    ByteString computeContentDigest(EmailId id);
+}

@@ -1,0 +1,85 @@
+package org.mailrewind.replay.family;
+
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.MessageImages;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.rules.RuleContext.Event;
+
+/** Remembers what a message's change record needs beyond its two states. */
+public final class ChangeReasons {
+    private static final int ENTRY_SIZE_BYTES = 20;
+
+    private final boolean hasFilter;
+    private final Long2ObjectMap<ChangeReason> ruleReasons = new Long2ObjectOpenHashMap<>(0);
+    private final LongSet idsWithCancelledVerb = new LongOpenHashSet(0);
+
+    /** The seen messages that the live mailbox has lost. */
+    private final LongSet seenRemovedIds = new LongOpenHashSet(0);
+
+    /** The position after which rules count as reasons. */
+    private long startPosition;
+
+    ChangeReasons(ReplayPlan plan) {
+        hasFilter = plan.getOpenRepair().refiltersDeliveries();
+        startPosition = plan.getReasonStartPosition();
+    }
+
+    public ChangeReason chooseReason(MessageId id, ChangeKind kind) {
+        ChangeReason ruleReason = ruleReasons.get(id.value());
+        if (ruleReason != null && kind != ChangeKind.CHANGE_KIND_REMOVED) {
+            return ruleReason;
+        }
+        return hasFilter && !idsWithCancelledVerb.contains(id.value()) ? ChangeReason.CHANGE_REASON_FILTER : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
+    }
+
+    /** Returns whether a client verb has named or created the message, whose live state is {@code live}. */
+    public boolean isSeen(MessageId id, @Nullable Message live) {
+        return (live != null && live.isClientObserved()) || seenRemovedIds.contains(id.value());
+    }
+
+    void recordEvent(MessageId id, Event event, long position) {
+        ChangeReason reason = switch (event) {
+            case REINSTATED -> ChangeReason.CHANGE_REASON_KEPT_SEEN;
+            case RETURNED, DELETION_IGNORED -> ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN;
+            case MOVED_BY_FOLDER_DELETION -> ChangeReason.CHANGE_REASON_FOLDER_DELETED;
+            case MOVED_BY_FLAGGING -> null;
+        };
+        if (reason != null && position > startPosition) {
+            ruleReasons.put(id.value(), reason);
+        }
+    }
+
+    /** Announces, while planning, that the open repair cancels the verb at {@code position}. */
+    void recordCancellation(long position) {
+        startPosition = Math.min(startPosition, position - 1);
+    }
+
+    void recordImages(MessageImages images, Verb verb, boolean isCancelledByOpenRepair) {
+        if (isCancelledByOpenRepair) {
+            idsWithCancelledVerb.add(images.getMessageId());
+        }
+        if (!images.hasAfter() && !images.getUnchanged() && (images.getBefore().getClientObserved() || Verbs.isClientVerb(verb))) {
+            seenRemovedIds.add(images.getMessageId());
+        }
+    }
+
+    void forgetMessage(MessageId id) {
+        ruleReasons.remove(id.value());
+        idsWithCancelledVerb.remove(id.value());
+        seenRemovedIds.remove(id.value());
+    }
+
+    long estimateSizeBytes() {
+        return ENTRY_SIZE_BYTES * ((long) ruleReasons.size() + idsWithCancelledVerb.size() + seenRemovedIds.size());
+    }
+}

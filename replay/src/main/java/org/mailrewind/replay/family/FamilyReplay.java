@@ -1,0 +1,166 @@
+package org.mailrewind.replay.family;
+
+import java.util.function.Consumer;
+import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.rules.Family;
+import org.mailrewind.model.rules.FamilyTimeline;
+import org.mailrewind.model.rules.FamilyVerb;
+import org.mailrewind.model.Guard;
+import java.util.HashSet;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.MessageImages;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.model.rules.RuleContext;
+import java.util.Set;
+import org.mailrewind.replay.plan.Spans;
+import org.mailrewind.model.proto.Verb;
+/** One family on the live and on the repaired timeline. It needs the plan and its own records, and nothing of other families. */
+final class FamilyReplay {
+    /** The rules' view of the mailbox at the new cutover, which a later record can still change. */
+    private record CutoverContext(ReplayContext replay, Set<MessageId> returnedIds) implements RuleContext {
+        @Override
+        public boolean hasFolder(String name) {
+            return replay.planner.getNewPlan().getFolders().hasFolderAfter(name, Long.MAX_VALUE);
+        }
+
+        @Override
+        public long getContentId(EmailId emailId) {
+            return replay.getContentId(emailId);
+        }
+
+        @Override
+        public void reportEvent(MessageId id, Event event) {
+            returnedIds.add(id);
+        }
+    }
+
+    final long firstEmailId;
+
+    /** The first replayed position. */
+    final long startPosition;
+
+    int emailCount;
+
+    /** If false, the family keeps its live state, and is followed only for a report. */
+    boolean isAffected;
+
+    /** The live row of the first email's only delivered message, while the history tells all of it. */
+    @Nullable DeliveredMessage delivered;
+
+    /** {@link FamilyTable}'s scratch space while it splits a record. */
+    @Nullable FamilyRecord pendingRecord;
+
+    private final FamilyTimeline timeline;
+    private Family live;
+    private boolean hasRecordInEarlierReleaseSpan;
+    private boolean hasEarlierReleaseProtection;
+
+    /** Kept only for several messages, whose change records are asked for one by one. */
+    private @Nullable FamilyResult cachedResult;
+
+    /** @param live the live family before {@code startPosition} */
+    FamilyReplay(long firstEmailId, int emailCount, long startPosition, Family live, ReplayContext context) {
+        this.firstEmailId = firstEmailId;
+        this.emailCount = emailCount;
+        this.startPosition = startPosition;
+        this.live = live;
+        this.timeline = FamilyTimeline.startReplay(live, context);
+        context.messageCount += getMessageCount();
+    }
+
+    void replayRecord(RecordOutline outline, FamilyRecord part, long cancellingUndo, ReplayContext context) {
+        HistoryRecord record = outline.parseRecord();
+        RuleContext rules = context.selectRecord(record.getPosition(), timeline.getFamily());
+        FamilyVerb verb = part.createVerb(outline, live, context.planner);
+        Family after = LiveFamilies.applyRecord(live, record, part.images, context);
+        readEarlierReleaseState(verb, part, after, context);
+        for (MessageImages images : part.images) {
+            context.reasons.recordImages(images, record.getVerb(), cancellingUndo == context.openUndo);
+            context.changedVerdicts.observeImages(images, record.getVerb());
+            updateDelivered(record.getVerb(), images);
+        }
+        if (record.getVerb().hasCutover() || record.getVerb().hasRenameFolder()) {
+            delivered = null;
+        }
+        context.messageCount -= getMessageCount();
+        timeline.replayRecord(verb, cancellingUndo != 0, live, after, rules);
+        live = after;
+        context.messageCount += getMessageCount();
+        cachedResult = null;
+    }
+
+    FamilyResult computeResult(ReplayContext context) {
+        if (!isAffected) {
+            return new FamilyResult(live, live, null, Set.of(), false);
+        }
+        if (cachedResult != null) {
+            return cachedResult;
+        }
+        CutoverContext cutover = new CutoverContext(context, new HashSet<>(0));
+        Family repaired = timeline.computeCutoverResult(live, cutover);
+        FamilyResult result = new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
+        cachedResult = Math.max(getMessageCount(), repaired.getMessageCount()) > 1 ? result : null;
+        return result;
+    }
+
+    /** Returns false if the rules of an earlier release may have shaped the live family. */
+    boolean isVerifiable() {
+        return !hasRecordInEarlierReleaseSpan && !hasEarlierReleaseProtection;
+    }
+
+    /** Returns the family's size for memory estimates, which is at least 1. */
+    int getMessageCount() {
+        return Math.max(1, Math.max(live.getMessageCount(), timeline.getFamily().getMessageCount()));
+    }
+
+    /** Visits every message that can have a change record, possibly several times. */
+    void visitMessages(Consumer<Message> visitor) {
+        live.listMessages().forEach(visitor);
+        timeline.visitRetainedMessages(visitor);
+    }
+
+    /** Visits each folder on which a RenameFolder, DeleteFolder or ConfirmSeen can concern the family. */
+    void visitFolders(Consumer<String> visitor) {
+        visitMessages(message -> {
+            visitor.accept(message.folder());
+            if (message.guard() != null) {
+                visitor.accept(message.guard().home());
+            }
+        });
+        Guard guard = timeline.getFamily().getGuard();
+        if (guard != null) {
+            visitor.accept(guard.home());
+        }
+    }
+
+    /** Takes over the protection that an earlier release gave, unless the present rules have replayed its cause. */
+    private void readEarlierReleaseState(FamilyVerb verb, FamilyRecord part, Family after, ReplayContext context) {
+        Spans spans = context.planner.getSpans();
+        hasRecordInEarlierReleaseSpan |= spans.isInSpanOfEarlierRelease(verb.position()) && !(verb.verb().hasCutover() && part.images.isEmpty());
+        Guard adopted = verb.verb().hasAdoptGuards() ? after.getGuard() : null;
+        for (int index = 0; index < part.ordinals.size() && live.getGuard() == null; index++) {
+            adopted = LiveFamilies.convertPendingReturn(verb.verb().getMessages(part.ordinals.get(index)), context);
+            live.setGuard(adopted);
+        }
+        hasEarlierReleaseProtection |= (adopted != null && !verb.verb().hasAdoptGuards()) || (verb.isForwarded() && !spans.followsCurrentCutover(verb.position()));
+        if (adopted != null && timeline.getFamily().getGuard() == null && !hasRecordInEarlierReleaseSpan) {
+            timeline.getFamily().setGuard(adopted);
+        }
+    }
+
+    private void updateDelivered(Verb verb, MessageImages images) {
+        if (delivered == null || verb.hasDeliver() || images.getMessageId() != MessageId.of(firstEmailId, 0).value()) {
+            return;
+        }
+        boolean keepsUid = !verb.hasMove() && !images.getReturned() && (images.getUnchanged() || images.getAfter().getFolder().equals(images.getBefore().getFolder()));
+        if (!keepsUid) {
+            delivered = null;
+        } else if (verb.getFetch().getLevelValue() > delivered.shown().getNumber()) {
+            delivered = new DeliveredMessage(delivered.uid(), verb.getFetch().getLevel(), delivered.sizeBytes(), delivered.headerSizeBytes(), delivered.internalDateMs());
+        }
+    }
+}

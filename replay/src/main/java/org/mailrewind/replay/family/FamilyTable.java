@@ -1,0 +1,172 @@
+package org.mailrewind.replay.family;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import org.mailrewind.model.proto.HistoryRecord;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.LongConsumer;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import org.mailrewind.model.proto.MessageImages;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.mailrewind.replay.RecordOutline;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.Set;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.Verbs;
+/** A set of families that are replayed together. It gives each record to those that it concerns, and parses no other record. */
+final class FamilyTable {
+    private final ReplayContext context;
+    private final Long2ObjectMap<FamilyReplay> familiesByEmail = new Long2ObjectOpenHashMap<>(4);
+    private final List<FamilyRecord> parts = new ArrayList<>(0);
+    private final LongConsumer partCreator = this::findPart;
+
+    /** Includes every family that uses each folder. It is built for the first verb that acts on a whole folder. */
+    private @Nullable Map<String, Set<FamilyReplay>> familiesByFolder;
+
+    /** The email id of each message whose change record may have changed, or null if they are not collected. */
+@Nullable Long2LongMap touchedMessages;
+
+    FamilyTable(ReplayContext context) {
+        this.context = context;
+    }
+
+    @Nullable FamilyReplay findFamily(long emailId) {
+        return familiesByEmail.get(emailId);
+    }
+
+    LongSet getEmailIds() {
+        return familiesByEmail.keySet();
+    }
+
+    List<FamilyReplay> listFamilies() {
+        List<FamilyReplay> families = new ArrayList<>(familiesByEmail.size());
+        for (Long2ObjectMap.Entry<FamilyReplay> entry : familiesByEmail.long2ObjectEntrySet()) {
+            if (entry.getLongKey() == entry.getValue().firstEmailId) {
+                families.add(entry.getValue());
+            }
+        }
+        return families;
+    }
+
+    void addEmail(long emailId, FamilyReplay family) {
+        familiesByEmail.put(emailId, family);
+        if (emailId == family.firstEmailId) {
+            indexFolders(family);
+            markTouched(family);
+        }
+    }
+
+    /** The caller removes all emails of a family. */
+    void removeEmail(long emailId) {
+        FamilyReplay family = familiesByEmail.remove(emailId);
+        if (family != null && emailId == family.firstEmailId) {
+            markTouched(family);
+            family.visitMessages(message -> context.reasons.forgetMessage(message.id()));
+            context.messageCount -= family.getMessageCount();
+            familiesByFolder = null;
+        }
+    }
+
+    void replayRecord(RecordOutline outline) {
+        if (familiesByEmail.isEmpty()) {
+            return;
+        }
+        outline.visitEmailIds(partCreator);
+        listUnnamedFamilies(outline).forEach(this::getPart);
+        if (parts.isEmpty()) {
+            return;
+        }
+        fillParts(outline);
+        long cancellingUndo = context.planner.findCancellingUndo(outline);
+        for (FamilyRecord part : parts) {
+            part.family.pendingRecord = null;
+            if (outline.getPosition() >= part.family.startPosition) {
+                markTouched(part.family);
+                part.family.replayRecord(outline, part, cancellingUndo, context);
+                markTouched(part.family);
+                }
+indexFolders(part.family);
+        }
+        parts.clear();
+    }
+
+    /** Returns the email that the record creates on any timeline, or zero. */
+    static long findCreatedEmailId(HistoryRecord record) {
+        Verb verb = record.getVerb();
+        if (verb.hasDeliver()) {
+            return Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value();
+        }
+        return verb.hasAppend() || verb.hasFollowUp() || verb.getCutover().getHasNotice() ? record.getPosition() : 0;
+    }
+
+    private Collection<FamilyReplay> listUnnamedFamilies(RecordOutline outline) {
+        return switch (outline.getAction()) {
+            case CUTOVER -> listFamilies();
+            case RENAME_FOLDER, CONFIRM_SEEN -> takeFolderUsers(outline.readActionFolder());
+            case DELETE_FOLDER -> outline.parseRecord().getVerb().getDeleteFolder().getPartial() ? List.of() : takeFolderUsers(outline.readActionFolder());
+            default -> List.of();
+        };
+    }
+
+    private void fillParts(RecordOutline outline) {
+        for (MessageImages images : outline.parseImages()) {
+            FamilyRecord part = findPart(images.getEmailId());
+            if (part != null) {
+                part.images.add(images);
+            }
+        }
+        Verb verb = outline.parseRecord().getVerb();
+        for (int ordinal = 0; ordinal < verb.getMessagesCount(); ordinal++) {
+            FamilyRecord part = findPart(verb.getMessages(ordinal).getEmailId());
+            if (part != null) {
+                part.ordinals.add(ordinal);
+            }
+        }
+        FamilyRecord creating = findPart(findCreatedEmailId(outline.parseRecord()));
+        if (creating != null) {
+            creating.createsEmail = true;
+        }
+    }
+
+    private @Nullable FamilyRecord findPart(long emailId) {
+        FamilyReplay family = familiesByEmail.get(emailId);
+        return family == null ? null : getPart(family);
+    }
+
+    private FamilyRecord getPart(FamilyReplay family) {
+        if (family.pendingRecord == null) {
+            family.pendingRecord = new FamilyRecord(family);
+            parts.add(family.pendingRecord);
+        }
+        return family.pendingRecord;
+    }
+
+    /** Removes the folder's families from the index. {@link #replayRecord} adds those again that still use it. */
+    private Collection<FamilyReplay> takeFolderUsers(String folder) {
+        if (familiesByFolder == null) {
+            familiesByFolder = new HashMap<>();
+            listFamilies().forEach(this::indexFolders);
+        }
+        return Objects.requireNonNullElse(familiesByFolder.remove(folder), Set.of());
+    }
+
+    private void indexFolders(FamilyReplay family) {
+        Map<String, Set<FamilyReplay>> index = familiesByFolder;
+        if (index != null) {
+            family.visitFolders(folder -> index.computeIfAbsent(folder, _ -> new ReferenceOpenHashSet<>(1)).add(family));
+        }
+    }
+
+    private void markTouched(FamilyReplay family) {
+        Long2LongMap touched = touchedMessages;
+if (touched != null) {
+family.visitMessages(message -> touched.put(message.id().value(), message.emailId().value()));
+        }
+    }
+}

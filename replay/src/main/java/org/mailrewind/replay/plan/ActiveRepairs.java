@@ -1,0 +1,67 @@
+package org.mailrewind.replay.plan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.Repair;
+/** The repairs in force in one plan of one mailbox: those that reached it and are not reverted. */
+final class ActiveRepairs {
+    /** @param cutoverPosition the mailbox's Cutover for the repair, or {@link Long#MAX_VALUE} for the open one */
+    record BoundedRepair(Repair repair, long cutoverPosition) {}
+
+    /** By descending undo number. */
+    private final List<BoundedRepair> inForce = new ArrayList<>(1);
+
+    private final LongSet revertedUndos = new LongOpenHashSet(0);
+
+    ActiveRepairs(List<BoundedRepair> repairs) {
+        List<BoundedRepair> highestFirst = new ArrayList<>(repairs);
+        highestFirst.sort(Comparator.comparingLong(bounded -> -bounded.repair().undo()));
+        for (BoundedRepair bounded : highestFirst) {
+            if (!isReverted(bounded.repair().undo())) {
+                inForce.add(bounded);
+                revertedUndos.addAll(bounded.repair().revertedUndos());
+            }
+        }
+    }
+
+    boolean isReverted(long undo) {
+        return revertedUndos.contains(undo);
+    }
+
+    /** Returns the highest undo that cancels the verb, or zero. */
+    long findCancellingUndo(RecordOutline outline) {
+        for (int index = 0; index < inForce.size(); index++) {
+            BoundedRepair bounded = inForce.get(index);
+            if (outline.getPosition() < bounded.cutoverPosition() && bounded.repair().cancelsVerb(outline)) {
+                return bounded.repair().undo();
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the highest undo below {@code endUndo} whose filter covers the delivery at {@code position}, or zero. */
+    long findFilteringUndo(long position, long endUndo) {
+        for (int index = 0; index < inForce.size(); index++) {
+            BoundedRepair bounded = inForce.get(index);
+            if (bounded.repair().undo() < endUndo && position < bounded.cutoverPosition() && bounded.repair().filtersDelivery(position)) {
+                return bounded.repair().undo();
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the highest undo below {@code endUndo} whose rescan covers the delivery at {@code position}, or zero. */
+    long findRescanningUndo(long position, long endUndo) {
+        for (int index = 0; index < inForce.size(); index++) {
+            Repair repair = inForce.get(index).repair();
+            if (repair.rescanRange() != null && repair.undo() < endUndo && repair.rescanRange().contains(position)) {
+                return repair.undo();
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,54 @@
+package org.mailrewind.replay.plan;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.HashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.Set;
+/** The folders of one plan, after each planned position. */
+public final class FolderHistory {
+    private final Set<String> names;
+
+    /** The ascending positions at which each folder appeared or disappeared. */
+    private final Map<String, LongArrayList> changePositionsByName = new HashMap<>(0);
+
+    private final Consumer<String> changeListener;
+
+    FolderHistory(Set<String> initialNames, Consumer<String> changeListener) {
+        this.names = new HashSet<>(initialNames);
+        this.changeListener = changeListener;
+    }
+
+    /** Returns the folders after the last planned record. */
+    public Set<String> getNames() {
+        return Collections.unmodifiableSet(names);
+    }
+
+    boolean hasFolder(String name) {
+        return names.contains(name);
+    }
+
+    int getFolderCount() {
+        return names.size();
+    }
+
+    public boolean hasFolderAfter(String name, long position) {
+        LongArrayList changes = changePositionsByName.get(name);
+        if (changes == null) {
+            return hasFolder(name);
+        }
+        int index = Arrays.binarySearch(changes.elements(), 0, changes.size(), position);
+        int laterChangeCount = changes.size() - (index < 0 ? -index - 1 : index + 1);
+        return hasFolder(name) == (laterChangeCount % 2 == 0);
+    }
+
+    void setExistence(String name, boolean exists, long position) {
+        if (exists ? names.add(name) : names.remove(name)) {
+            changePositionsByName.computeIfAbsent(name, _ -> new LongArrayList(1)).add(position);
+            changeListener.accept(name);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.mailrewind.replay.plan;
+
+import java.util.ArrayList;
+import org.mailrewind.model.proto.Cutover;
+import org.mailrewind.model.proto.HistoryRecord;
+import java.util.List;
+import org.mailrewind.replay.Repair;
+import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
+
+/** The undos that have cut one mailbox over within the replayed history, and their spans. */
+public final class Spans {
+    private record Span(long firstPosition, long cutoverPosition, boolean isOfEarlierRelease) {
+        boolean contains(long position) {
+            return firstPosition <= position && position <= cutoverPosition;
+        }
+    }
+
+    /** In the order of their cutovers. */
+    private final List<Span> spans = new ArrayList<>(0);
+
+    private final List<BoundedRepair> repairs = new ArrayList<>(0);
+    private long endPosition = Long.MAX_VALUE;
+    private long firstCurrentCutoverPosition = Long.MAX_VALUE;
+
+    Spans(ReplayPlan plan, List<HistoryRecord> layoutIndex) {
+        for (HistoryRecord entry : layoutIndex) {
+            if (!entry.getVerb().hasCutover()) {
+                continue;
+            }
+            Cutover cutover = entry.getVerb().getCutover();
+            if (cutover.getUndo() == plan.getOpenRepair().undo()) {
+                endPosition = entry.getPosition();
+                break;
+            }
+            Repair repair = plan.getCommittedRepair(cutover.getUndo());
+            boolean isOfEarlierRelease = !RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()).isAtLeast(RulesVersion.V4);
+            repairs.add(new BoundedRepair(repair, entry.getPosition()));
+            spans.add(new Span(plan.findSpanStart(repair) + 1, entry.getPosition(), isOfEarlierRelease));
+            if (!isOfEarlierRelease) {
+                firstCurrentCutoverPosition = Math.min(firstCurrentCutoverPosition, entry.getPosition());
+            }
+        }
+    }
+
+    /** Returns the position of the mailbox's Cutover for the open undo, or {@link Long#MAX_VALUE} before it. */
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Rule 3: returns the first position to replay for a difference at {@code position}. */
+    long findStart(long position) {
+        long start = position;
+        for (int index = spans.size() - 1; index >= 0; index--) {
+            start = spans.get(index).contains(start) ? spans.get(index).firstPosition() : start;
+        }
+        return start;
+    }
+
+    public boolean isInSpanOfEarlierRelease(long position) {
+        return !spans.isEmpty() && spans.stream().anyMatch(span -> span.isOfEarlierRelease() && span.contains(position));
+    }
+
+    public boolean hasSpanOfEarlierRelease() {
+        return spans.stream().anyMatch(Span::isOfEarlierRelease);
+    }
+
+    /** Returns whether a Cutover shows that the verb at {@code position} ran under the present rules. */
+    public boolean followsCurrentCutover(long position) {
+        return position > firstCurrentCutoverPosition;
+    }
+
+    boolean followsCutover(long position) {
+        return !spans.isEmpty() && position > spans.getFirst().cutoverPosition();
+    }
+
+    boolean precedesCutover(long position) {
+        return !spans.isEmpty() && position < spans.getLast().cutoverPosition();
+    }
+
+    List<BoundedRepair> listRepairs() {
+        return repairs;
+    }
+}
