@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;

@@ -6,7 +6,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** A mailbox's scalar state, written with every verb. It outlives the mailbox, so that no folder id is used twice. */
-final class MailboxHead {
+public final class MailboxHead {
     /** The life cycle of a staged cutover's rows. Stored by number. */
     static final int STAGE_NONE = 0;
 
@@ -16,30 +16,30 @@ final class MailboxHead {
 
     private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
 
-    long version;
-    long verbCount;
-    long usedBytes;
-    long messageCount;
+    public long version;
+    public long verbCount;
+    public long usedBytes;
+    public long messageCount;
     long quotaBytes;
     /** The permanent folders have consecutive ids from this one, and have no row until they change. */
-    long firstFolderId;
+    public long firstFolderId;
 
-    long nextFolderId = 1;
+    public long nextFolderId = 1;
     long permanentUidValidity;
-    long lastUidValidity;
+    public long lastUidValidity;
     int folderCount;
     int subscriptionCount;
-    long lastUndo;
-    int stageState;
-    boolean deleted;
-    long deletionPosition;
+    public AppliedUndos undos = AppliedUndos.NONE;
+    public int stageState;
+    public boolean deleted;
+    public long deletionPosition;
     /** The mailbox's deletion can no longer be undone, and its rows are being or have been deleted. */
-    boolean reclaimed;
+    public boolean reclaimed;
     /**
      * The number of writes of this row at {@code RELEASE_0_2} or later. A cutover applies only at the count from which it
      * was computed. While it is zero, the row has the format of release 0.1.0, which ends before this field.
      */
-    long writeCount;
+    public long writeCount;
 
     /** How often the sessions of this address have been revoked. */
     long revocationCount;
@@ -59,7 +59,7 @@ final class MailboxHead {
     /** The shard's id salt when the mailbox was created. Stored only if it is positive. */
     int idSalt;
 
-    static MailboxHead decode(byte[] value) {
+    public static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
         MailboxHead head = new MailboxHead();
         head.version = in.readVarint();
@@ -73,7 +73,7 @@ final class MailboxHead {
         head.lastUidValidity = in.readVarint();
         head.folderCount = in.readInt();
         head.subscriptionCount = in.readInt();
-        head.lastUndo = in.readVarint();
+        head.undos = AppliedUndos.createOrdered(in.readVarint());
         head.stageState = in.readByte();
         head.deleted = in.readBoolean();
         head.deletionPosition = in.readVarint();
@@ -90,10 +90,13 @@ final class MailboxHead {
             head.renewedUidValidity = in.readVarint();
         }
         head.idSalt = in.hasRemaining() ? in.readInt() : 0;
+        if (in.hasRemaining()) {
+            head.undos = AppliedUndos.decode(head.undos.lastUndo(), in);
+        }
         return head;
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder(64)
                 .putVarint(version)
                 .putVarint(verbCount)
@@ -106,7 +109,7 @@ final class MailboxHead {
                 .putVarint(lastUidValidity)
                 .putVarint(folderCount)
                 .putVarint(subscriptionCount)
-                .putVarint(lastUndo)
+                .putVarint(undos.lastUndo())
                 .putByte(stageState)
                 .putBoolean(deleted)
                 .putVarint(deletionPosition)
@@ -114,11 +117,15 @@ final class MailboxHead {
         if (writeCount != 0) {
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
-        if (gapCount != 0 || idSalt != 0) {
+        boolean storesUndos = !undos.isOrdered();
+        if (gapCount != 0 || idSalt != 0 || storesUndos) {
             out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
         }
-        if (idSalt != 0) {
+        if (idSalt != 0 || storesUndos) {
             out.putVarint(idSalt);
+        }
+        if (storesUndos) {
+            undos.encode(out);
         }
         return out.build();
     }
@@ -137,7 +144,7 @@ final class MailboxHead {
     }
 
     /** Ends the sessions that have logged in so far. Below RELEASE_0_2, front-ends compare the password hash instead. */
-    void revokeLogins(FeatureLevel level) {
+    public void revokeLogins(FeatureLevel level) {
         if (level.isAtLeast(FeatureLevel.RELEASE_0_2)) {
             revocationCount++;
         }

@@ -1,6 +1,7 @@
 package org.mailrewind.store;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
@@ -13,7 +14,7 @@ import org.mailrewind.store.kv.Encoder;
 /**
  * A live message. It repeats its email's sizes and date, so that a FETCH of metadata is one range scan.
  *
- * @param forwardedSinceUndo the earliest undo whose retired UIDs still lead to this message, or zero
+ * @param forwardedSinceCutover the number of the earliest cutover whose retired UIDs still lead to this message, or zero
  */
 public record StoredMessage(
         long folderId,
@@ -25,17 +26,19 @@ public record StoredMessage(
         ShownLevel shown,
         boolean seen,
         long handling,
-        long forwardedSinceUndo,
+        long forwardedSinceCutover,
         int sizeBytes,
         int headerSizeBytes,
         long internalDateMs,
         int zoneMinutes,
-        Arrival arrival) {
-    /** A bit in the byte of the shown level. */
+        Arrival arrival,
+        @Nullable StoredGuard guard) {
+    // Bits in the byte of the shown level.
+    private static final int HAS_GUARD = 0x20;
     private static final int HAS_ZONE = 0x40;
 
     /** Returns a message that has not been shown, and has no UID yet. */
-    static StoredMessage create(Message message, StoredEmail email) {
+    public static StoredMessage create(Message message, StoredEmail email, @Nullable StoredGuard guard) {
         return new StoredMessage(
                 0,
                 0,
@@ -51,11 +54,24 @@ public record StoredMessage(
                 email.headerSizeBytes(),
                 email.internalDateMs(),
                 email.zoneMinutes(),
-                Arrival.UNKNOWN);
+                Arrival.UNKNOWN,
+                guard);
     }
 
-    public Message toMessage(String folder) {
-        return new Message(id, emailId, folder, flags, seen, handling);
+    Message toMessage(FolderTable folders) {
+        return new Message(
+                id,
+                emailId,
+                folders.get(folderId).name,
+                flags,
+                seen,
+                handling,
+                guard == null ? null : guard.toGuard(folders));
+    }
+
+    /** Returns the key under which the family index lists this message, or zero if it does not. */
+    public long getFamilyId() {
+        return guard == null ? 0 : guard.familyId();
     }
 
     /** Returns whether a client may know the UID, which a cutover must then forward. */
@@ -63,7 +79,7 @@ public record StoredMessage(
         return seen || shown != ShownLevel.SHOWN_LEVEL_NONE;
     }
 
-    StoredMessage withState(Message message, long newModseq) {
+    StoredMessage withState(Message message, @Nullable StoredGuard newGuard, long newModseq) {
         return new StoredMessage(
                 folderId,
                 uid,
@@ -74,16 +90,17 @@ public record StoredMessage(
                 shown,
                 message.isClientObserved(),
                 message.interactionFlags(),
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                newGuard);
     }
 
-    StoredMessage withLocation(
-            long newFolderId, long newUid, long newModseq, long newForwardedSinceUndo, Arrival newArrival) {
+    public StoredMessage withLocation(
+            long newFolderId, long newUid, long newModseq, long newForwardedSinceCutover, Arrival newArrival) {
         return new StoredMessage(
                 newFolderId,
                 newUid,
@@ -94,15 +111,16 @@ public record StoredMessage(
                 shown,
                 seen,
                 handling,
-                newForwardedSinceUndo,
+                newForwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                newArrival);
+                newArrival,
+                guard);
     }
 
-    StoredMessage withShown(ShownLevel level) {
+    public StoredMessage withShown(ShownLevel level) {
         return new StoredMessage(
                 folderId,
                 uid,
@@ -113,12 +131,13 @@ public record StoredMessage(
                 level,
                 seen,
                 handling,
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                guard);
     }
 
     static StoredMessage decode(long folderId, long uid, byte[] value) {
@@ -136,14 +155,15 @@ public record StoredMessage(
         }
         long modseq = in.readVarint();
         int bits = in.readByte();
-        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~HAS_ZONE));
+        ShownLevel shown = Objects.requireNonNull(ShownLevel.forNumber(bits & ~(HAS_GUARD | HAS_ZONE)));
         boolean seen = in.readBoolean();
         long handling = in.readVarint();
-        long forwardedSinceUndo = in.readVarint();
+        long forwardedSinceCutover = in.readVarint();
         int sizeBytes = in.readInt();
         int headerSizeBytes = in.readInt();
         long internalDateMs = in.readSigned();
         int zoneMinutes = (bits & HAS_ZONE) != 0 ? (int) in.readSigned() : 0;
+        StoredGuard guard = (bits & HAS_GUARD) != 0 ? StoredGuard.decode(in, folderId) : null;
         Arrival arrival = in.hasRemaining()
                 ? new Arrival(id.getPosition() + in.readSigned(), internalDateMs + in.readSigned())
                 : Arrival.UNKNOWN;
@@ -157,12 +177,13 @@ public record StoredMessage(
                 shown,
                 seen,
                 handling,
-                forwardedSinceUndo,
+                forwardedSinceCutover,
                 sizeBytes,
                 headerSizeBytes,
                 internalDateMs,
                 zoneMinutes,
-                arrival);
+                arrival,
+                guard);
     }
 
     byte[] encode() {
@@ -174,15 +195,18 @@ public record StoredMessage(
                 .putVarint(flags.getKeywordsCount());
         flags.getKeywordsList().forEach(out::putString);
         out.putVarint(modseq)
-                .putByte(shown.getNumber() | (zoneMinutes != 0 ? HAS_ZONE : 0))
+                .putByte(shown.getNumber() | (guard != null ? HAS_GUARD : 0) | (zoneMinutes != 0 ? HAS_ZONE : 0))
                 .putBoolean(seen)
                 .putVarint(handling)
-                .putVarint(forwardedSinceUndo)
+                .putVarint(forwardedSinceCutover)
                 .putVarint(sizeBytes)
                 .putVarint(headerSizeBytes)
                 .putSigned(internalDateMs);
         if (zoneMinutes != 0) {
             out.putSigned(zoneMinutes);
+        }
+        if (guard != null) {
+            guard.encode(out, folderId);
         }
         if (arrival.isKnown()) {
             // Both differences are zero, and take a byte each, for a message that is still where it was delivered.

@@ -27,12 +27,17 @@ public final class TrackedIdTable {
      * @param timeMs when the id was tracked, or zero if a correction says that it was not
      * @param expiryStartMs the time from which the row expires; a correction outlives the rows that it hides
      * @param undo the undo whose cutover wrote the row as a correction, or zero for a delivery's row
+     * @param cutover the {@linkplain AppliedUndos number} of that cutover, or zero
      * @param trackingPosition the position of the delivery that tracked the id at {@code timeMs}, or zero if none did
      */
     public record TrackedId(
-            long hash, long position, long timeMs, long expiryStartMs, long undo, long trackingPosition) {
+            long hash, long position, long timeMs, long expiryStartMs, long undo, long cutover, long trackingPosition) {
         public boolean isCorrection() {
             return undo != 0;
+        }
+
+        public TrackedId withCutover(long number) {
+            return new TrackedId(hash, position, timeMs, expiryStartMs, undo, number, trackingPosition);
         }
     }
 
@@ -50,9 +55,9 @@ public final class TrackedIdTable {
         return latest == null ? 0 : latest.timeMs();
     }
 
-    /** Returns the row that counted live for the delivery at {@code position}, before which {@code lastUndo} had cut over. */
-    public @Nullable TrackedId findLive(long idHash, long position, long lastUndo) {
-        return findLatest(idHash, position, row -> row.undo() <= lastUndo);
+    /** Returns the row that counted live for the delivery at {@code position}, which followed the cutover {@code lastCutover}. */
+    public @Nullable TrackedId findLive(long idHash, long position, long lastCutover) {
+        return findLatest(idHash, position, row -> row.cutover() <= lastCutover);
     }
 
     /** Returns the row that counts for the delivery at {@code position} on the present timeline, after all cutovers. */
@@ -86,13 +91,16 @@ public final class TrackedIdTable {
     }
 
     public void putId(long idHash, long position, long timeMs) {
-        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, position));
+        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, 0, position));
     }
 
-    void putRow(TrackedId row) {
+    public void putRow(TrackedId row) {
         Encoder value = new Encoder().putVarint(row.expiryStartMs());
         if (row.isCorrection()) {
             value.putVarint(row.timeMs()).putVarint(row.undo()).putVarint(row.trackingPosition());
+        }
+        if (row.cutover() != row.undo()) {
+            value.putVarint(row.cutover());
         }
         rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
@@ -103,10 +111,20 @@ public final class TrackedIdTable {
         long position = Long.MAX_VALUE - key.readOrdered();
         Decoder value = new Decoder(cursor.getValue());
         long expiryStartMs = value.readVarint();
-        return value.hasRemaining()
-                ? new TrackedId(
-                        hash, position, value.readVarint(), expiryStartMs, value.readVarint(), value.readVarint())
-                : new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, position);
+        if (!value.hasRemaining()) {
+            return new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, 0, position);
+        }
+        long timeMs = value.readVarint();
+        long undo = value.readVarint();
+        long trackingPosition = value.readVarint();
+        return new TrackedId(
+                hash,
+                position,
+                timeMs,
+                expiryStartMs,
+                undo,
+                value.hasRemaining() ? value.readVarint() : undo,
+                trackingPosition);
     }
 
     /** Later positions come first. */

@@ -24,6 +24,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
@@ -351,7 +352,7 @@ public final class Selector {
     /** Nothing records whether a later cutover or a verb removed a message that an earlier cutover had moved. */
     private boolean mayBeRemovedByCutover(UidRedirect redirect) {
         return redirect.state() == UidRedirect.State.REMOVED
-                || (redirect.undo() < mailbox.getLastUndo()
+                || (redirect.cutover() < mailbox.getLastCutover()
                         && mailbox.getMessages().find(redirect.messageId()) == null);
     }
 
@@ -379,7 +380,7 @@ public final class Selector {
         for (Selected selected : messages) {
             // A second retired UID in this folder takes two more cutovers: one into the folder and one out of it.
             if (selected.redirect() != null
-                    && selected.redirect().undo() + 2 <= mailbox.getLastUndo()
+                    && selected.redirect().cutover() + 2 <= mailbox.getLastCutover()
                     && !replacementIds.contains(selected.message().id())) {
                 unresolvedIds.add(selected.message().id());
             }

@@ -28,9 +28,9 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.shard.query.PurgeQuery;
-import org.mailrewind.store.EncodedPart;
-import org.mailrewind.store.PartBuilder;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.cutover.EncodedPart;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /** Operators' commands that are repeated or delayed, and the age by which a purge selects messages. */
 class OperationTest extends ShardFixture {
@@ -97,7 +97,7 @@ class OperationTest extends ShardFixture {
         MailboxDiff.Builder diff = MailboxDiff.newBuilder();
         shard.listMessages("Junk").forEach(message -> diff.addChanges(TestShard.describeMove(message, "INBOX")));
         FixedDiff source = new FixedDiff(diff.build());
-        EncodedPart part = source.buildNextPart(shard, 1, new PartBuilder(maxDirectChangeCount));
+        EncodedPart part = source.buildNextPart(shard, 1, new PartBuilder(maxDirectChangeCount, 1));
         PurgeRequest purge = startPurge("INBOX", Long.MAX_VALUE);
         shard.execute(transaction -> transaction.applyPart(MAILBOX, 1, part.data()));
 

@@ -16,8 +16,9 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.ShardOptions;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
@@ -96,7 +97,7 @@ class DormantMailboxTest {
         try (ShardView view = context.openView()) {
             return NAMES.stream()
                     .filter(name -> view.findMailbox(MailboxId.of(new Address(name + "@example.org")))
-                                    .getLastUndo()
+                                    .getLastCutover()
                             == undoNumber)
                     .toList();
         }

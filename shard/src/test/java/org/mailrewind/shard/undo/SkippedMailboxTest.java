@@ -14,6 +14,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.worker.UndoOptions;
@@ -39,7 +40,7 @@ class SkippedMailboxTest extends UndoFixture {
         UndoProgress progress = runStep(UndoStep.UNDO_STEP_COMMIT);
 
         assertThat(progress.getTotals().getChanges()).isZero();
-        assertThat(addresses).allMatch(address -> readMailbox(address, StoredMailbox::getLastUndo) == 0);
+        assertThat(addresses).allMatch(address -> readMailbox(address, StoredMailbox::getLastCutover) == 0);
     }
 
     @Test
