@@ -29,7 +29,7 @@ public final class Family {
         messageCount = messages.length;
         Arrays.sort(messages, Comparator.comparing(Message::id));
         loadStoredGuard();
-}
+    }
 
     private Family(Family other) {
         messages = Arrays.copyOf(other.messages, Math.max(1, other.messageCount));
@@ -122,14 +122,14 @@ public final class Family {
     }
 
     /** Sets the guard to the one that the messages carry. */
-public void loadStoredGuard() {
-guard = null;
-for (int index = 0; index < messageCount && guard == null; index++) {
-guard = messages[index].guard();
-}
-}
+    public void loadStoredGuard() {
+        guard = null;
+        for (int index = 0; index < messageCount && guard == null; index++) {
+            guard = messages[index].guard();
+        }
+    }
 
-/** Returns the guard that each message must carry in the store. */
+    /** Returns the guard that each message must carry in the store. */
     public @Nullable Guard computeStoredGuard() {
         if (guard == null) {
             return null;
