@@ -28,9 +28,7 @@ public final class Family {
         messages = members.toArray(Message[]::new);
         messageCount = messages.length;
         Arrays.sort(messages, Comparator.comparing(Message::id));
-        for (int index = 0; index < messageCount && guard == null; index++) {
-            guard = messages[index].guard();
-        }
+        loadStoredGuard();
     }
 
     private Family(Family other) {
@@ -121,6 +119,14 @@ public final class Family {
 
     public void setGuard(@Nullable Guard guard) {
         this.guard = guard;
+    }
+
+    /** Sets the guard to the one that the messages carry. */
+    public void loadStoredGuard() {
+        guard = null;
+        for (int index = 0; index < messageCount && guard == null; index++) {
+            guard = messages[index].guard();
+        }
     }
 
     /** Returns the guard that each message must carry in the store. */
