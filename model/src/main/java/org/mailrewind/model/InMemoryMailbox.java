@@ -22,11 +22,17 @@ public final class InMemoryMailbox implements MailboxState {
     /** Includes the home of every guard. */
     private final Set<String> homes = new HashSet<>();
 
+    private final UnaryOperator<EmailId> findOriginal;
     private boolean deleted;
     private long lastUndo;
 
-    /** Creates a mailbox with only the permanent folders. */
-    public InMemoryMailbox() {
+    /**
+     * Creates a mailbox with only the permanent folders.
+     *
+     * @param findOriginal gives the first email of an email's family
+     */
+    public InMemoryMailbox(UnaryOperator<EmailId> findOriginal) {
+        this.findOriginal = findOriginal;
         FolderNames.PERMANENT.forEach(this::createFolder);
     }
 
@@ -79,13 +85,11 @@ public final class InMemoryMailbox implements MailboxState {
         return List.copyOf(getFolder(folder));
     }
 
-    /** Without the emails' bytes, only a guard links different emails. */
     @Override
     public List<Message> listFamily(Message member) {
-        long familyId = Guard.getFamilyId(member);
+        EmailId original = findOriginal.apply(member.emailId());
         return messages.values().stream()
-                .filter(other -> other.emailId().equals(member.emailId())
-                        || (familyId != 0 && Guard.getFamilyId(other) == familyId))
+                .filter(other -> findOriginal.apply(other.emailId()).equals(original))
                 .toList();
     }
 

@@ -22,7 +22,7 @@ public final class DeliveryOutline {
     private long filterVersion;
     private long repeatOf;
     private boolean isDuplicate;
-private int folderCount;
+    private int folderCount;
     private Verdict verdict = Verdict.getDefaultInstance();
 
     DeliveryOutline(FieldScanner in) {
@@ -41,7 +41,7 @@ private int folderCount;
         filterVersion = 0;
         repeatOf = 0;
         isDuplicate = false;
-folderCount = 0;
+        folderCount = 0;
         verdict = Verdict.getDefaultInstance();
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
@@ -55,7 +55,7 @@ folderCount = 0;
                 case Deliver.REPEAT_OF_FIELD_NUMBER -> repeatOf = in.value;
                 case Deliver.DUPLICATE_FIELD_NUMBER -> isDuplicate = in.value != 0;
                 case Deliver.FOLDERS_FIELD_NUMBER -> folderCount++;
-default -> {}
+                default -> {}
             }
         }
         return this;
@@ -106,9 +106,8 @@ default -> {}
         return isDuplicate;
     }
 
-
-/** Returns the number of folders that the delivery filed the email into live. */
-public int getFolderCount() {
-return folderCount;
-}
+    /** Returns the number of folders that the delivery filed the email into live. */
+    public int getFolderCount() {
+        return folderCount;
+    }
 }

@@ -1,8 +1,8 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.HistoryRecords;
 import java.util.ArrayList;
 import java.util.List;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;

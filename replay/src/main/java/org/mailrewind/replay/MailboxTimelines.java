@@ -1,6 +1,7 @@
 package org.mailrewind.replay;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
@@ -21,7 +22,7 @@ public final class MailboxTimelines {
     }
 
     private static InMemoryMailbox copyMailbox(LiveMailboxView live) {
-        InMemoryMailbox copy = new InMemoryMailbox();
+        InMemoryMailbox copy = new InMemoryMailbox(UnaryOperator.identity());
         for (String folder : live.getFolderNames()) {
             if (!copy.hasFolder(folder)) {
                 copy.createFolder(folder);

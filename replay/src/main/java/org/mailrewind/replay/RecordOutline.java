@@ -1,20 +1,19 @@
 package org.mailrewind.replay;
 
-import org.mailrewind.model.proto.Deliver;
-import org.mailrewind.model.proto.GuardImage;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.mailrewind.model.proto.Move;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.GuardImage;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Move;
 import org.mailrewind.model.proto.Verb;
 
 /**
@@ -27,9 +26,9 @@ public final class RecordOutline {
     private static final DecodingCache<String> FOLDER_NAMES = new DecodingCache<>(bytes -> new String(bytes, UTF_8));
 
     /** The number is the same in each action that {@link #readActionFolder} reads. */
-private static final int ACTION_FOLDER_FIELD_NUMBER = Move.DESTINATION_FIELD_NUMBER;
+    private static final int ACTION_FOLDER_FIELD_NUMBER = Move.DESTINATION_FIELD_NUMBER;
 
-private final FieldScanner in = new FieldScanner();
+    private final FieldScanner in = new FieldScanner();
     private final DeliveryOutline delivery = new DeliveryOutline(in);
     private int recordStart;
     private int recordEnd;
@@ -39,7 +38,7 @@ private final FieldScanner in = new FieldScanner();
     private long operationId;
     private int clientAddressStart;
     private int clientAddressEnd;
-    
+
     private int actionNumber;
     private int actionStart;
     private int actionEnd;
@@ -51,9 +50,9 @@ private final FieldScanner in = new FieldScanner();
 
     private int messageCount;
 
-// Computed on demand.
-private @Nullable HistoryRecord record;
-private @Nullable List<MessageImages> images;
+    // Computed on demand.
+    private @Nullable HistoryRecord record;
+    private @Nullable List<MessageImages> images;
 
     /** Reads the record from {@code start} to {@code end} exclusive, which must not change until the next call. */
     public RecordOutline read(byte[] array, int start, int end) {
@@ -65,13 +64,13 @@ private @Nullable List<MessageImages> images;
         operationId = 0;
         clientAddressStart = 0;
         clientAddressEnd = 0;
-        
+
         actionNumber = 0;
         hasLayoutEvents = false;
         lastUndo = 0;
         messageCount = 0;
-record = null;
-images = null;
+        record = null;
+        images = null;
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
                 case HistoryRecord.POSITION_FIELD_NUMBER -> position = in.value;
@@ -91,21 +90,21 @@ images = null;
         return this;
     }
 
-/** Parses the whole record, at most once. */
-public HistoryRecord parseRecord() {
-if (record == null) {
-record = FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
-}
-return record;
-}
+    /** Parses the whole record, at most once. */
+    public HistoryRecord parseRecord() {
+        if (record == null) {
+            record = FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
+        }
+        return record;
+    }
 
-/** Returns {@link LiveImages#list} of the record. */
-public List<MessageImages> parseImages() {
-if (images == null) {
-images = LiveImages.list(parseRecord());
-}
-return images;
-}
+    /** Returns {@link LiveImages#list} of the record. */
+    public List<MessageImages> parseImages() {
+        if (images == null) {
+            images = LiveImages.list(parseRecord());
+        }
+        return images;
+    }
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
     public DeliveryOutline readDelivery() {
@@ -133,49 +132,49 @@ return images;
         return hasLayoutEvents;
     }
 
-/** Returns false if no cutover came before the verb, which then has neither guards nor forwarded messages. */
-public boolean followsCutover() {
-return lastUndo != 0;
-}
+    /** Returns false if no cutover came before the verb, which then has neither guards nor forwarded messages. */
+    public boolean followsCutover() {
+        return lastUndo != 0;
+    }
 
-/** Returns the destination of an Append, Copy or Move, or the folder that a folder verb or a ConfirmSeen acts on. */
-public String readActionFolder() {
-for (in.offset = actionStart; in.offset < actionEnd; ) {
-if (in.readField(actionEnd) == ACTION_FOLDER_FIELD_NUMBER) {
-return FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
-}
-}
-return "";
-}
+    /** Returns the destination of an Append, Copy or Move, or the folder that a folder verb or a ConfirmSeen acts on. */
+    public String readActionFolder() {
+        for (in.offset = actionStart; in.offset < actionEnd; ) {
+            if (in.readField(actionEnd) == ACTION_FOLDER_FIELD_NUMBER) {
+                return FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
+            }
+        }
+        return "";
+    }
 
-/** Returns whether the guard in one of the images, other than a Cutover's, has a family id. */
-public boolean hasFamilyId() {
-for (int index = 0; index < messageCount && followsCutover(); index++) {
-int end = imageBounds[2 * index + 1];
-for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
-if (isImageField(in.readField(end)) && readImageFamilyId() != 0) {
-return true;
-}
-}
-}
-return false;
-}
+    /** Returns whether the guard in one of the images, other than a Cutover's, has a family id. */
+    public boolean hasFamilyId() {
+        for (int index = 0; index < messageCount && followsCutover(); index++) {
+            int end = imageBounds[2 * index + 1];
+            for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
+                if (isImageField(in.readField(end)) && readImageFamilyId() != 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 
-/** Visits the email of each image and of a delivery, possibly several times. {@code visitor} must not use this outline. */
-public void visitEmailIds(LongConsumer visitor) {
-if (actionNumber == Verb.DELIVER_FIELD_NUMBER) {
-long emailId = messageCount > 0 ? getEmailId(0) : findNumber(actionStart, actionEnd, Deliver.REPEAT_OF_FIELD_NUMBER);
-visitor.accept(emailId == 0 ? position : emailId);
-} else if (actionNumber == Verb.CUTOVER_FIELD_NUMBER) {
-parseImages().forEach(image -> visitor.accept(image.getEmailId()));
-} else {
-for (int index = 0; index < messageCount; index++) {
-visitor.accept(getEmailId(index));
-}
-}
-}
-
-
+    /** Visits the email of each image and of a delivery, possibly several times. {@code visitor} must not use this outline. */
+    public void visitEmailIds(LongConsumer visitor) {
+        if (actionNumber == Verb.DELIVER_FIELD_NUMBER) {
+            long emailId = messageCount > 0
+                    ? getEmailId(0)
+                    : findNumber(actionStart, actionEnd, Deliver.REPEAT_OF_FIELD_NUMBER);
+            visitor.accept(emailId == 0 ? position : emailId);
+        } else if (actionNumber == Verb.CUTOVER_FIELD_NUMBER) {
+            parseImages().forEach(image -> visitor.accept(image.getEmailId()));
+        } else {
+            for (int index = 0; index < messageCount; index++) {
+                visitor.accept(getEmailId(index));
+            }
+        }
+    }
 
     private long getEmailId(int index) {
         return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
@@ -186,8 +185,7 @@ visitor.accept(getEmailId(index));
         for (int index = 0; index < messageCount; index++) {
             int end = imageBounds[2 * index + 1];
             for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
-                if (isImageField(in.readField(end))
-                        && !predicate.test(readImageFolder())) {
+                if (isImageField(in.readField(end)) && !predicate.test(readImageFolder())) {
                     return false;
                 }
             }
@@ -196,20 +194,20 @@ visitor.accept(getEmailId(index));
     }
 
     private static boolean isImageField(int fieldNumber) {
-return fieldNumber == MessageImages.BEFORE_FIELD_NUMBER || fieldNumber == MessageImages.AFTER_FIELD_NUMBER;
-}
+        return fieldNumber == MessageImages.BEFORE_FIELD_NUMBER || fieldNumber == MessageImages.AFTER_FIELD_NUMBER;
+    }
 
-private long readImageFamilyId() {
-long familyId = 0;
-for (int end = in.enterField(); in.offset < end; ) {
-if (in.readField(end) == MessageImage.GUARD_FIELD_NUMBER) {
-familyId = findNumber(in.valueStart, in.offset, GuardImage.FAMILY_ID_FIELD_NUMBER);
-}
-}
-return familyId;
-}
+    private long readImageFamilyId() {
+        long familyId = 0;
+        for (int end = in.enterField(); in.offset < end; ) {
+            if (in.readField(end) == MessageImage.GUARD_FIELD_NUMBER) {
+                familyId = findNumber(in.valueStart, in.offset, GuardImage.FAMILY_ID_FIELD_NUMBER);
+            }
+        }
+        return familyId;
+    }
 
-private String readImageFolder() {
+    private String readImageFolder() {
         String folder = "";
         for (int end = in.enterField(); in.offset < end; ) {
             if (in.readField(end) == MessageImage.FOLDER_FIELD_NUMBER) {

@@ -5,7 +5,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.Verbs;
-import org.mailrewind.model.proto.HistoryRecord;
 
 /**
  * One undo's repair, in the positions of one shard. Whatever its ranges say, it affects only verbs after
@@ -87,13 +86,14 @@ public record Repair(
 
     /** Returns the address of the verb's client if the repair cancels the verb for that client, or else null. */
     public @Nullable ByteString findCancelledClient(RecordOutline outline) {
-        return outline.getOperationId() == 0 && cancelsVerb(outline)
-                ? outline.getClientAddress()
-                : null;
+        return outline.getOperationId() == 0 && cancelsVerb(outline) ? outline.getClientAddress() : null;
     }
 
-public boolean cancelsVerb(RecordOutline outline) {
-long position = outline.getPosition();
-return position > rewindPosition && cancelsOrigin(outline) && (outline.getOperationId() != 0 || clientRange.contains(position)) && Verbs.isCancellable(outline.parseRecord().getVerb());
-}
+    public boolean cancelsVerb(RecordOutline outline) {
+        long position = outline.getPosition();
+        return position > rewindPosition
+                && cancelsOrigin(outline)
+                && (outline.getOperationId() != 0 || clientRange.contains(position))
+                && Verbs.isCancellable(outline.parseRecord().getVerb());
+    }
 }

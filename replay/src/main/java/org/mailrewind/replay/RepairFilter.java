@@ -42,7 +42,8 @@ public interface RepairFilter {
      *
      * @param filterUndo the highest undo whose filter covers the delivery, or zero for the recorded filter version
      */
-    default @Nullable Verdict evaluateRescanned(long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+    default @Nullable Verdict evaluateRescanned(
+            long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
         throw new IllegalStateException("the replay has no access to the rescan of undo " + rescanUndo);
     }
 

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import org.mailrewind.model.RulesVersion;
 
 /** What one shard replays for an open undo. It is immutable, and shared by the replays of all its mailboxes. */
 public final class ReplayPlan {
@@ -40,7 +39,9 @@ public final class ReplayPlan {
 
         // One pass from the undo that ended last reaches the fixed point.
         List<Repair> latestFirst = new ArrayList<>(committed);
-        latestFirst.sort(Comparator.comparingLong(Repair::cutoverEndPosition).thenComparingLong(Repair::undo).reversed());
+        latestFirst.sort(Comparator.comparingLong(Repair::cutoverEndPosition)
+                .thenComparingLong(Repair::undo)
+                .reversed());
         long start = Math.min(open.rewindPosition(), revertedStart);
         for (Repair repair : latestFirst) {
             if (repair.cutoverEndPosition() > start) {
@@ -70,14 +71,14 @@ public final class ReplayPlan {
         return repair;
     }
 
-public boolean isVerification() {
-return isVerification;
-}
+    public boolean isVerification() {
+        return isVerification;
+    }
 
-/** Returns the position after which the span of {@code repair} starts. */
-public long findSpanStart(Repair repair) {
-return Math.min(repair.rewindPosition(), findRevertedStart(repair));
-}
+    /** Returns the position after which the span of {@code repair} starts. */
+    public long findSpanStart(Repair repair) {
+        return Math.min(repair.rewindPosition(), findRevertedStart(repair));
+    }
 
     /** Returns the position after which rules count as reasons, unless the repair cancels an earlier verb. */
     public long getReasonStartPosition() {

@@ -1,12 +1,13 @@
 package org.mailrewind.replay;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import org.mailrewind.model.EmailId;
 import java.util.List;
-import org.mailrewind.model.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Message;
+
 /** One consistent view of a live mailbox, with its history and its emails. */
 public interface ReplaySource extends LiveMailboxView {
     /** What two emails with the same bytes have in common, and a store knows without reading those. */
@@ -27,7 +28,8 @@ public interface ReplaySource extends LiveMailboxView {
     boolean isDiscarded(EmailId id);
 
     /** Returns null if the email's bytes are not stored. */
-    @Nullable ContentKey findContentKey(EmailId id);
+    @Nullable
+    ContentKey findContentKey(EmailId id);
 
     /** Returns the emails that have a live message and the nonzero {@code messageIdHash}. */
     List<EmailId> listLiveEmails(long messageIdHash);

@@ -22,29 +22,27 @@ import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.MailboxContents.Placement;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 
-/** Plays one seeded history with several undos, and checks every invariant of docs/design/undo-rules.md at each undo. */
+/** Plays one seeded history with several undos, and checks at each that replaying the affected families equals replaying everything. UndoPropertyTest checks the rules themselves. */
 final class RandomHistory {
     private final SplittableRandom random;
     private final TestMailbox mailbox = new TestMailbox();
     private final RandomTraffic traffic;
     private final Map<Long, MailboxContents> snapshots = new HashMap<>();
 
-    RandomHistory(long seed, UndoRules replayRules) {
+    RandomHistory(long seed) {
         random = new SplittableRandom(seed);
         traffic = new RandomTraffic(mailbox, random);
-        mailbox.replayRules = replayRules;
     }
 
     void checkUndoCyclesWithConfirmSeen() {
@@ -53,22 +51,8 @@ final class RandomHistory {
     }
 
     void checkUndoCycles() {
-        if (random.nextInt(4) == 0) {
-            mailbox.rulesVersion = RulesVersion.V1;
-            mailbox.marksForwardedVerbs = false;
-        }
         for (int remainingUndos = random.nextInt(1, 6); remainingUndos > 0; remainingUndos--) {
             traffic.logVerbs(random.nextInt(20));
-            if (mailbox.rulesVersion != RulesVersion.LATEST && random.nextBoolean()) {
-                // The cluster is upgraded. An undo that was previewed before that still commits under the old version.
-                mailbox.marksForwardedVerbs = true;
-                mailbox.rulesVersion = switch (random.nextInt(4)) {
-                    case 0 -> mailbox.rulesVersion;
-                    case 1 -> RulesVersion.V2;
-                    default -> RulesVersion.LATEST;
-                };
-                traffic.logVerbs(random.nextInt(8));
-            }
             snapshots.put(mailbox.position, MailboxContents.of(mailbox.state));
             checkEmptyRepairChangesNothing();
             Repair repair = traffic.createRepair();
@@ -105,7 +89,7 @@ final class RandomHistory {
         }
     }
 
-    /** Invariant 3. Messages are compared without their ids, because ordinals follow the live verdict. */
+    /** Messages are compared without their ids, because ordinals follow the live verdict. */
     void checkDeliveriesMatchCorrectFilter() {
         traffic.logVerbs(random.nextInt(8));
         if (mailbox.isDeleted()) {
@@ -133,8 +117,8 @@ final class RandomHistory {
             }
         }
         mailbox.runUndo(repair);
-        assertEquals(listPlacements(expected), listPlacements(mailbox), "invariant 3: messages");
-        assertEquals(expected.getFolderNames(), mailbox.getFolderNames(), "invariant 3: folders");
+        assertEquals(listPlacements(expected), listPlacements(mailbox), "messages");
+        assertEquals(expected.getFolderNames(), mailbox.getFolderNames(), "folders");
     }
 
     private static List<String> listPlacements(TestMailbox mailbox) {
@@ -148,7 +132,8 @@ final class RandomHistory {
 
     private void checkEmptyRepairChangesNothing() {
         Repair empty = Repair.createEmpty(mailbox.getNextUndo(), random.nextLong(mailbox.position + 1));
-        assertEquals(createEmptyDiff(), mailbox.computeDiff(empty), "invariant 1");
+        assertEquals(createEmptyDiff(), mailbox.computeDiff(empty), "an empty repair");
+        assertEquals(createEmptyDiff(), mailbox.verify(empty.rewindPosition()), "verification");
     }
 
     private void checkRepeatChangesNothing(Repair repair) {
@@ -156,26 +141,26 @@ final class RandomHistory {
         assertEquals(
                 createEmptyDiff(),
                 mailbox.computeDiff(copyRepair(repair, mailbox.getNextUndo(), repair.rewindPosition())),
-                "invariant 2");
+                "a repeated repair");
     }
 
     private void checkRewindPointIsIrrelevant(Repair repair) {
         Repair earlier = copyRepair(repair, repair.undo(), random.nextLong(repair.rewindPosition() + 1));
-        assertEquals(mailbox.computeDiff(repair), mailbox.computeDiff(earlier), "invariant 7");
+        assertEquals(mailbox.computeDiff(repair), mailbox.computeDiff(earlier), "an earlier rewind point");
     }
 
     private void checkIncrementalEqualsOnePass(Repair repair) {
         MailboxReplay replay = mailbox.replay(repair);
         Map<Long, ChangeRecord> changes = new TreeMap<>();
-        replay.takeTouchedIds(mailbox);
+        replay.takeTouchedIds();
         replay.computeDiff(mailbox).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
         for (int remainingRounds = random.nextInt(4); remainingRounds > 0; remainingRounds--) {
             traffic.logVerbs(random.nextInt(4));
             mailbox.catchUp(replay);
-            long[] ids = replay.takeTouchedIds(mailbox);
+            long[] ids = replay.takeTouchedIds();
             if (ids == null) {
                 changes.clear();
-                ids = replay.listChangedIds(mailbox);
+                ids = replay.listChangedIds();
             }
             Arrays.stream(ids).forEach(changes::remove);
             replay.computeChanges(ids).getChangesList().forEach(change -> changes.put(change.getMessageId(), change));
@@ -208,8 +193,7 @@ final class RandomHistory {
         }
         for (HistoryRecord record : mailbox.history) {
             Deliver deliver = record.getVerb().getDeliver();
-            if (mailbox.rulesVersion != RulesVersion.V1
-                    && record.getVerb().hasDeliver()
+            if (record.getVerb().hasDeliver()
                     && deliver.getRepeatOf() == 0
                     && repair.filtersDelivery(record.getPosition())
                     && !accountedIds.contains(record.getPosition())) {
@@ -229,7 +213,7 @@ final class RandomHistory {
         MailboxContents before = MailboxContents.of(mailbox.state);
         MailboxContents stored = MailboxContents.ofStored(mailbox.state);
         boolean wasDeleted = mailbox.isDeleted();
-        FullReplay expected = new FullReplay(mailbox, repair);
+
         MailboxDiff diff = mailbox.runUndo(repair);
         traffic.onCutover(diff);
 
@@ -238,69 +222,15 @@ final class RandomHistory {
         if (!mailbox.isDeleted()) {
             boolean hasNotice = after.messages().remove(noticeId) != null;
             assertEquals(!before.equals(after), hasNotice, "a notice exactly if something changed");
-            assertEquals(expected.state.getDiscardedEmails(), mailbox.state.getDiscardedEmails(), "discarded emails");
-            checkShownMessagesSurvive(expected.appliedRecords);
+
             checkMessageCounts();
         }
-        boolean reportsStored = wasDeleted && !mailbox.isDeleted() && mailbox.rulesVersion.isAtLeast(RulesVersion.V3);
+        boolean reportsStored = wasDeleted && !mailbox.isDeleted();
         checkDiffListsEveryDifference(reportsStored ? stored.subtract(after) : before, after, diff);
-        assertEquals(MailboxContents.of(expected.state), after, "contents of a full replay");
-        for (ChangeRecord change : diff.getChangesList()) {
-            MessageId id = new MessageId(change.getMessageId());
-            assertEquals(expected.getReason(id, change.getKind()), change.getReason(), "reason of " + id);
-            // A repeat can reuse the id of a message that both timelines had lost. That message starts unseen again.
-            boolean mayBeRecreated =
-                    expected.seenIds.contains(id) && expected.repeatedEmails.contains(id.getPosition());
-            if (!mayBeRecreated) {
-                assertEquals(expected.seenIds.contains(id), change.getCompensation(), "compensation of " + id);
-            }
-        }
+        assertEquals(createEmptyDiff(), mailbox.verify(0), "a replay of everything");
     }
 
-    /** Invariant 4, per message: only a surplus one may be missing, and then its email's other messages replace it. */
-    private void checkShownMessagesSurvive(List<HistoryRecord> uncancelledRecords) {
-        Map<Long, Long> emailIdByShownId = new HashMap<>();
-        Set<Long> absentAtCutoverIds = new HashSet<>();
-        for (HistoryRecord record : uncancelledRecords) {
-            Verb verb = record.getVerb();
-            if (verb.hasFetch()) {
-                verb.getMessagesList().forEach(named -> emailIdByShownId.put(named.getMessageId(), named.getEmailId()));
-                verb.getMessagesList().forEach(named -> absentAtCutoverIds.remove(named.getMessageId()));
-            } else if (verb.hasExpunge() || verb.hasDeleteFolder() || verb.hasPurge()) {
-                for (NamedMessage named : verb.getMessagesList()) {
-                    emailIdByShownId.remove(named.getMessageId());
-                    absentAtCutoverIds.forEach(id -> emailIdByShownId.remove(id, named.getEmailId()));
-                }
-            } else if (verb.hasFollowUp()) {
-                emailIdByShownId.remove(verb.getFollowUp().getReplacedMessageId());
-            } else if (verb.hasCutover()) {
-                InMemoryMailbox live = MailboxTimelines.rewind(mailbox, mailbox.listHistory(record.getPosition()));
-                emailIdByShownId.keySet().stream()
-                        .filter(id -> live.getMessage(new MessageId(id)) == null && mayBeSurplus(id))
-                        .forEach(absentAtCutoverIds::add);
-            }
-        }
-        emailIdByShownId.forEach((id, emailId) -> {
-            Message message = mailbox.state.getMessage(new MessageId(id));
-            boolean hasAnyMessage = mailbox.state.listMessages().stream()
-                    .anyMatch(other -> other.emailId().value() == emailId);
-            assertTrue(
-                    message != null ? message.emailId().value() == emailId : hasAnyMessage && mayBeSurplus(id),
-                    "invariant 4: " + new MessageId(id));
-        });
-    }
-
-    private boolean mayBeSurplus(long messageId) {
-        return mailbox.history.stream()
-                .anyMatch(record -> record.getVerb().getDeliver().getFoldersCount() > 1
-                        && Verbs.getEmailId(
-                                                record.getPosition(),
-                                                record.getVerb().getDeliver())
-                                        .value()
-                                == new MessageId(messageId).getPosition());
-    }
-
-    /** Invariant 5. */
+    /** An email has at most one message for each target of its largest verdict, and for each copy. */
     private void checkMessageCounts() {
         Map<EmailId, Integer> largestVerdicts = new HashMap<>();
         Map<EmailId, Integer> uncopiedCounts = new HashMap<>();
@@ -327,10 +257,10 @@ final class RandomHistory {
             }
         }
         uncopiedCounts.forEach((emailId, count) ->
-                assertTrue(count <= largestVerdicts.getOrDefault(emailId, 1), "invariant 5: " + emailId));
+                assertTrue(count <= largestVerdicts.getOrDefault(emailId, 1), "the message count of " + emailId));
     }
 
-    /** Invariant 6, and its converse. */
+    /** The diff lists every difference, and nothing else. */
     private static void checkDiffListsEveryDifference(MailboxContents before, MailboxContents after, MailboxDiff diff) {
         Set<MessageId> ids = new TreeSet<>(before.messages().keySet());
         ids.addAll(after.messages().keySet());
@@ -350,7 +280,7 @@ final class RandomHistory {
                 diff.getChangesList().stream()
                         .map(RandomHistory::describeChange)
                         .toList(),
-                "invariant 6: messages");
+                "messages");
 
         Set<String> expectedFolders = new HashSet<>();
         addMissing(after.folders(), before.folders(), " created", expectedFolders);
@@ -361,7 +291,7 @@ final class RandomHistory {
                 .map(folder -> folder.getName() + " " + Diffs.getName(folder.getKind()))
                 .sorted()
                 .toList();
-        assertEquals(expectedFolders.stream().sorted().toList(), folders, "invariant 6: folders");
+        assertEquals(expectedFolders.stream().sorted().toList(), folders, "folders");
     }
 
     private static String describeChange(ChangeRecord change) {
@@ -388,7 +318,7 @@ final class RandomHistory {
     private MailboxDiff createEmptyDiff() {
         return MailboxDiff.newBuilder()
                 .setDeleted(mailbox.isDeleted())
-                .setRulesVersion(mailbox.rulesVersion.getStoredNumber())
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
                 .build();
     }
 

@@ -14,7 +14,6 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagOperation;
@@ -65,7 +64,7 @@ final class RandomTraffic {
             mailbox.timeMs += 1000L * random.nextInt(3);
             mailbox.client = random.nextInt(4) == 0 ? TestMailbox.INTRUDER : TestMailbox.OWNER;
             int choice = random.nextInt(100);
-            if (logsConfirmSeen && mailbox.rulesVersion != RulesVersion.V1 && random.nextInt(6) == 0) {
+            if (logsConfirmSeen && random.nextInt(6) == 0) {
                 logConfirmSeen();
             } else if (choice < 22) {
                 logDelivery();

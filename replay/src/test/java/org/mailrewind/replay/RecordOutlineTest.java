@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.proto.FollowUp;
+import org.mailrewind.model.proto.GuardImage;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.MessageImage;
@@ -32,11 +32,12 @@ final class RecordOutlineTest {
         assertThat(outline.getOperationId()).isEqualTo(-1);
         assertThat(outline.getClientAddress()).isEqualTo(record.getClientAddress());
         assertThat(outline.getAction()).isEqualTo(Verb.ActionCase.MOVE);
-        assertThat(outline.hasSkippedMessage()).isTrue();
+        assertThat(outline.hasFamilyId()).isTrue();
         assertThat(outline.hasLayoutEvents()).isTrue();
-        assertThat(IntStream.range(0, outline.getMessageCount()).mapToObj(outline::getMessageId))
+        assertThat(outline.readActionFolder()).isEqualTo("Work");
+        assertThat(listEmailIds())
                 .isEqualTo(record.getImagesList().stream()
-                        .map(MessageImages::getMessageId)
+                        .map(MessageImages::getEmailId)
                         .toList());
         List<String> folders = new ArrayList<>();
         assertThat(outline.testAllFolders(folders::add)).isTrue();
@@ -55,9 +56,9 @@ final class RecordOutlineTest {
         assertThat(outline.getAction()).isEqualTo(Verb.ActionCase.FOLLOW_UP);
         assertThat(outline.getOperationId()).isZero();
         assertThat(outline.getClientAddress()).isEmpty();
-        assertThat(outline.hasSkippedMessage()).isFalse();
+        assertThat(outline.hasFamilyId()).isFalse();
         assertThat(outline.hasLayoutEvents()).isFalse();
-        assertThat(outline.getMessageCount()).isZero();
+        assertThat(listEmailIds()).isEmpty();
         assertThat(outline.testAllFolders(_ -> false)).isTrue();
     }
 
@@ -66,6 +67,12 @@ final class RecordOutlineTest {
         byte[] bytes = createMove().toByteArray();
 
         assertThatThrownBy(() -> outline.read(bytes, 0, 12)).hasMessageContaining("is malformed");
+    }
+
+    private List<Long> listEmailIds() {
+        List<Long> emailIds = new ArrayList<>();
+        outline.visitEmailIds(emailIds::add);
+        return emailIds;
     }
 
     private void read(HistoryRecord record) {
@@ -89,10 +96,11 @@ final class RecordOutlineTest {
                 .addLayoutEvents(LayoutEvent.getDefaultInstance());
         for (int index = 0; index < 20; index += 2) {
             record.addImages(MessageImages.newBuilder()
-                    .setMessageId(Long.MAX_VALUE - index)
+                    .setEmailId(Long.MAX_VALUE - index)
                     .setBefore(MessageImage.newBuilder()
                             .setFolder(FOLDERS.get(index % FOLDERS.size()))
-                            .setClientObserved(true))
+                            .setClientObserved(true)
+                            .setGuard(GuardImage.newBuilder().setHome("Home").setFamilyId(index == 18 ? 5 : 0)))
                     .setAfter(MessageImage.newBuilder().setFolder(FOLDERS.get((index + 1) % FOLDERS.size()))));
         }
         return record.build();

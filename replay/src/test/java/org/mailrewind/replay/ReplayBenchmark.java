@@ -14,6 +14,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /**
  * Measures the CPU time of parsing, replaying and comparing serialized histories, and of building their notices, on one
@@ -60,11 +61,9 @@ final class ReplayBenchmark {
         long parsedNanos = getCpuNanos();
         List<MailboxDiff> diffs = new ArrayList<>();
         for (Input input : inputs) {
-            MailboxReplay replay = new MailboxReplay(input.plan(), (_, _, _) -> INBOX, input.mailbox(), List.of());
-            RecordOutline outline = new RecordOutline();
-            for (byte[] bytes : input.records()) {
-                replay.accept(outline.read(bytes, 0, bytes.length));
-            }
+            MailboxReplay replay =
+                    new MailboxReplay(input.plan(), (_, _, _) -> INBOX, (_, _, _) -> INBOX, input.mailbox(), List.of());
+            replay.catchUp(input.mailbox());
             diffs.add(replay.computeDiff(input.mailbox()));
         }
         long replayedNanos = getCpuNanos();

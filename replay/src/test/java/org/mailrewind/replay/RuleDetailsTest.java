@@ -30,6 +30,7 @@ import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** The clauses of the rules that no worked example covers. */
 class RuleDetailsTest extends ReplayScenario {
@@ -230,14 +231,15 @@ class RuleDetailsTest extends ReplayScenario {
     @CsvSource({"V1, Bin, false", "V2, Bin, true", "V1, Work, true"})
     void newRepairUsesTheLatestRulesBeforeAnEarlierVersionsCutover(
             RulesVersion version, String trash, boolean coversDelivery) {
-        mailbox.rulesVersion = version;
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(moveTo(trash), id);
-        mailbox.runUndo(coversDelivery ? mailbox.createFilterRepair(start, "Junk") : Repair.createEmpty(1, start));
+        mailbox.runEarlierUndo(
+                version,
+                coversDelivery ? mailbox.createFilterRepair(start, "Junk") : Repair.createEmpty(1, start),
+                false);
         if (trash.equals("Work")) {
             deleteMessage(id);
         }
-        mailbox.rulesVersion = RulesVersion.V3;
 
         repairFilter("INBOX");
 
@@ -247,12 +249,10 @@ class RuleDetailsTest extends ReplayScenario {
 
     @Test
     void earlierVersionsUndoKeepsItsResultUntilItIsRevertedAndRepeated() {
-        mailbox.rulesVersion = RulesVersion.V1;
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(moveTo("Work"), id);
         deleteMessage(id);
-        repairFilter("INBOX");
-        mailbox.rulesVersion = RulesVersion.V3;
+        mailbox.runEarlierUndo(RulesVersion.V1, mailbox.createFilterRepair(start, "INBOX"), false);
         assertRecords(repairFilter("INBOX"));
 
         mailbox.runUndo(mailbox.createRevertRepair(1));
@@ -262,12 +262,10 @@ class RuleDetailsTest extends ReplayScenario {
 
     @Test
     void copyThatANewRepairCancelsBeforeAVersion2CutoverIsAFallback() {
-        mailbox.rulesVersion = RulesVersion.V2;
         MessageId id = mailbox.deliver("INBOX");
         HistoryRecord copy = mailbox.log(copyTo("Work"), id);
         deleteMessage(id);
-        mailbox.runUndo(Repair.createEmpty(1, start));
-        mailbox.rulesVersion = RulesVersion.V3;
+        mailbox.runEarlierUndo(RulesVersion.V2, Repair.createEmpty(1, start), false);
 
         mailbox.runUndo(mailbox.createCancelRepair(start, copy));
 
@@ -276,11 +274,9 @@ class RuleDetailsTest extends ReplayScenario {
 
     @Test
     void copyOfAVersion2RepairIsAFallbackAfterAnotherVersion2Cutover() {
-        mailbox.rulesVersion = RulesVersion.V2;
         MessageId id = mailbox.deliver("Junk");
-        repairFilter("INBOX", "Archive");
-        mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
-        mailbox.rulesVersion = RulesVersion.V3;
+        mailbox.runEarlierUndo(RulesVersion.V2, mailbox.createFilterRepair(start, "INBOX", "Archive"), true);
+        mailbox.runEarlierUndo(RulesVersion.V2, Repair.createEmpty(2, start), false);
         deleteMessage(id);
 
         repairFilter("INBOX");
@@ -398,7 +394,7 @@ class RuleDetailsTest extends ReplayScenario {
         mailbox.runUndo(Repair.createEmpty(1, start));
         Repair revert = mailbox.createRevertRepair(1);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new ReplayPlan(List.of(), revert, RulesVersion.LATEST))
+                .isThrownBy(() -> new ReplayPlan(List.of(), revert, false))
                 .withMessageContaining("undo 1");
     }
 
@@ -435,6 +431,7 @@ class RuleDetailsTest extends ReplayScenario {
         assertRecords(replay.computeDiff(mailbox), "moved filter");
         assertThat(replay.getTrackedMessageCount()).isEqualTo(1);
         assertThat(mailbox.visitedMessageCount).isZero();
+        assertThat(mailbox.historyScanCount).isEqualTo(1);
     }
 
     @Test
@@ -443,12 +440,12 @@ class RuleDetailsTest extends ReplayScenario {
         MessageId flagged = mailbox.deliver("Junk");
         MessageId rescued = mailbox.deliver("Junk");
         MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(start, "INBOX"));
-        assertThat(replay.listChangedIds(mailbox)).hasSize(3);
-        assertThat(replay.takeTouchedIds(mailbox)).isNull();
+        assertThat(replay.listChangedIds()).hasSize(3);
+        assertThat(replay.takeTouchedIds()).isNull();
         mailbox.log(addFlags("\\Flagged"), flagged);
         mailbox.log(moveTo("INBOX"), rescued);
         mailbox.catchUp(replay);
-        long[] touchedIds = replay.takeTouchedIds(mailbox);
+        long[] touchedIds = replay.takeTouchedIds();
         assertThat(touchedIds).containsExactlyInAnyOrder(flagged.value(), rescued.value());
         assertRecords(replay.computeChanges(touchedIds), "moved filter (c)");
     }

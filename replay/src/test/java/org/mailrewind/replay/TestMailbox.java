@@ -7,21 +7,25 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.HistoryRecorder;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.UndoRules;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -30,27 +34,31 @@ import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.model.rules.FamilyVerb;
+import org.mailrewind.model.rules.LiveVerbs;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** A live mailbox with its history and committed undos: the part of a shard that replay depends on. */
-final class TestMailbox implements LiveMailboxView, RepairFilter {
+final class TestMailbox implements ReplaySource, RepairFilter {
     static final ByteString OWNER = ClientAddresses.encode("192.0.2.1");
     static final ByteString INTRUDER = ClientAddresses.encode("2001:db8::2");
 
-    final InMemoryMailbox state = new InMemoryMailbox();
+    final InMemoryMailbox state = new InMemoryMailbox(this::findOriginal);
     final List<HistoryRecord> history = new ArrayList<>();
     final List<Repair> committedRepairs = new ArrayList<>();
     final Map<Long, Function<EmailId, Verdict>> filters = new HashMap<>();
-    /** By the position of a ConfirmSeen. */
-    final Map<Long, List<NamedMessage>> coveredMessages = new HashMap<>();
 
-    UndoRules replayRules = new UndoRules();
     ByteString client = OWNER;
-    RulesVersion rulesVersion = RulesVersion.LATEST;
-    boolean marksForwardedVerbs = true;
+
     long timeMs = 1_800_000_000_000L;
     long position;
     long visitedMessageCount;
+    long historyScanCount;
 
+    /** The emails that have the bytes of an earlier one. */
+    private final Map<EmailId, EmailId> originalsByEmail = new HashMap<>();
+
+    private final NavigableMap<Long, byte[]> serializedHistory = new TreeMap<>();
     private final Set<MessageId> shownBodies = new HashSet<>();
 
     /** Logs a delivery, or a repeat of the one at {@code repeatOf}, and returns its position. */
@@ -79,29 +87,34 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
         } else {
             builder.setClientAddress(client);
         }
-        HistoryRecord record = HistoryRecorder.apply(state, builder);
+        HistoryRecord record = LiveVerbs.apply(state, builder);
         if (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY) {
             verb.getMessagesList().forEach(named -> shownBodies.add(new MessageId(named.getMessageId())));
         }
-        if (verb.hasConfirmSeen()) {
-            coveredMessages.put(
-                    position,
-                    state.listMessageIds(verb.getConfirmSeen().getFolder()).stream()
-                            .filter(id -> !verb.getConfirmSeen()
-                                    .getExcludedMessageIdsList()
-                                    .contains(id.value()))
-                            .filter(id -> Flags.hasAny(state.getMessage(id).flags(), Flags.SEEN))
-                            .map(this::nameMessage)
-                            .toList());
-        }
         history.add(record);
+        serializedHistory.put(position, record.toByteArray());
+        if (verb.hasAppend() && FamilyVerb.hasSource(record.getVerb())) {
+            originalsByEmail.put(
+                    new EmailId(position),
+                    findOriginal(new EmailId(verb.getMessages(0).getEmailId())));
+        }
         return record;
     }
 
-    /** Logs a verb whose UID a cutover retired from {@code oldFolder}. */
+    /** Logs a verb whose UID a cutover retired from {@code oldFolder}. Adding \Deleted skips an email's only message. */
     HistoryRecord logForwarded(Verb.Builder verb, MessageId id, String oldFolder) {
-        return log(verb.addMessages(
-                nameMessage(id).toBuilder().setObservedFolder(oldFolder).setForwarded(marksForwardedVerbs)));
+        boolean isSkipped = Verbs.addsAny(verb.getSetFlags(), Flags.DELETED)
+                && state.listFamily(state.getMessage(id)).size() == 1;
+        return log(verb.addMessages(nameMessage(id).toBuilder()
+                .setObservedFolder(oldFolder)
+                .setForwarded(true)
+                .setSkipped(isSkipped)));
+    }
+
+    /** Appends the bytes of {@code original} without a source, as an import does. No message with them may be guarded. */
+    MessageId appendAgain(EmailId original, String folder) {
+        originalsByEmail.put(new EmailId(position + 1), findOriginal(original));
+        return MessageId.of(log(TestVerbs.append(folder)).getPosition(), 0);
     }
 
     NamedMessage nameMessage(MessageId id) {
@@ -152,7 +165,13 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
     }
 
     ReplayPlan createPlan(Repair repair) {
-        return new ReplayPlan(committedRepairs, repair, rulesVersion, replayRules);
+        return new ReplayPlan(committedRepairs, repair, false);
+    }
+
+    /** Returns the faults that a verification of the history after {@code rewindPosition} finds. */
+    MailboxDiff verify(long rewindPosition) {
+        return replay(new ReplayPlan(committedRepairs, Repair.createEmpty(getNextUndo(), rewindPosition), true))
+                .computeDiff(this);
     }
 
     List<HistoryRecord> listHistory(long afterPosition) {
@@ -163,20 +182,23 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
 
     List<HistoryRecord> listLayoutIndex(long afterPosition) {
         return listHistory(afterPosition).stream()
-                .map(HistoryRecorder::toLayoutIndexEntry)
+                .map(HistoryRecords::toLayoutIndexEntry)
                 .filter(Objects::nonNull)
                 .toList();
     }
 
     MailboxReplay replay(Repair repair) {
-        ReplayPlan plan = createPlan(repair);
-        MailboxReplay replay = new MailboxReplay(plan, this, this, listLayoutIndex(plan.getStartPosition()));
+        return replay(createPlan(repair));
+    }
+
+    private MailboxReplay replay(ReplayPlan plan) {
+        MailboxReplay replay = new MailboxReplay(plan, this, this, this, listLayoutIndex(plan.getStartPosition()));
         catchUp(replay);
         return replay;
     }
 
     void catchUp(MailboxReplay replay) {
-        listHistory(replay.getLastPosition()).forEach(replay::accept);
+        replay.catchUp(this);
     }
 
     MailboxDiff computeDiff(Repair repair) {
@@ -184,7 +206,20 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
     }
 
     MailboxDiff runUndo(Repair repair) {
-        MailboxDiff diff = computeDiff(repair);
+        return cutOver(repair, computeDiff(repair));
+    }
+
+    /** Commits {@code repair} as an earlier release did: without guards, and without any change unless {@code hasChanges}. */
+    void runEarlierUndo(RulesVersion version, Repair repair, boolean hasChanges) {
+        MailboxDiff.Builder diff =
+                hasChanges ? computeDiff(repair).toBuilder().clearHiddenChanges() : MailboxDiff.newBuilder();
+        diff.getChangesBuilderList().stream()
+                .filter(ChangeRecord.Builder::hasAfter)
+                .forEach(change -> change.getAfterBuilder().clearGuard());
+        cutOver(repair, diff.setRulesVersion(version.getStoredNumber()).build());
+    }
+
+    MailboxDiff cutOver(Repair repair, MailboxDiff diff) {
         log(Verb.newBuilder()
                 .setCutover(Cutover.newBuilder()
                         .setUndo(repair.undo())
@@ -236,5 +271,62 @@ final class TestMailbox implements LiveMailboxView, RepairFilter {
             visitedMessageCount++;
             visitor.accept(state.getMessage(id));
         }
+    }
+
+    @Override
+    public void visitRecords(long afterPosition, Consumer<RecordOutline> visitor) {
+        historyScanCount++;
+        RecordOutline outline = new RecordOutline();
+        serializedHistory
+                .tailMap(afterPosition, false)
+                .values()
+                .forEach(bytes -> visitor.accept(outline.read(bytes, 0, bytes.length)));
+    }
+
+    @Override
+    public List<Message> listMessages(Set<EmailId> emailIds) {
+        return state.listMessages().stream()
+                .filter(message -> emailIds.contains(message.emailId()))
+                .toList();
+    }
+
+    @Override
+    public List<Message> listGuardedMessages(long familyId) {
+        return state.listMessages().stream()
+                .filter(message -> Guard.getFamilyId(message) == familyId)
+                .toList();
+    }
+
+    @Override
+    public boolean mayHaveGuards() {
+        return state.getLastUndo() != 0;
+    }
+
+    @Override
+    public boolean isDiscarded(EmailId id) {
+        return state.isDiscarded(id);
+    }
+
+    @Override
+    public ContentKey findContentKey(EmailId id) {
+        return new ContentKey(findOriginal(id).value(), 0);
+    }
+
+    @Override
+    public List<EmailId> listLiveEmails(long messageIdHash) {
+        return state.listMessages().stream()
+                .map(Message::emailId)
+                .filter(id -> findOriginal(id).value() == messageIdHash)
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public ByteString computeContentDigest(EmailId id) {
+        return ByteString.copyFromUtf8(findOriginal(id).toString());
+    }
+
+    private EmailId findOriginal(EmailId id) {
+        return originalsByEmail.getOrDefault(id, id);
     }
 }

@@ -225,9 +225,7 @@ class WorkedExamplesTest extends ReplayScenario {
     @Test
     void example22KeepsTheResultOfVersion2() {
         playExample22();
-        mailbox.rulesVersion = RulesVersion.V2;
-        assertRecords(repairFilter("INBOX"));
-        mailbox.rulesVersion = RulesVersion.LATEST;
+        mailbox.runEarlierUndo(RulesVersion.V2, mailbox.createFilterRepair(start, "INBOX"), false);
         assertRecords(repairFilter("INBOX"));
         assertMessages();
     }

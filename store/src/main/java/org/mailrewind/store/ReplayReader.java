@@ -104,11 +104,6 @@ public final class ReplayReader implements AutoCloseable {
         return header != null ? header.remaining() : entry != null ? entry.getHeaderSizeBytes() : 0;
     }
 
-    /** See {@link ShardReader#getFilterSource}. */
-    public String readFilterSource(long version) {
-        return mailbox.reader.getFilterSource(version);
-    }
-
     /** See {@link EmailReader#openEmail}. */
     public EmailSource openEmail(EmailId id, ByteBuffer wholeHeader) {
         if (bodies == null) {

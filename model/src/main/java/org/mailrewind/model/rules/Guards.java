@@ -77,6 +77,15 @@ final class Guards {
         if (action.hasPurge()) {
             return observedFolder.equals(guard.resolveHome());
         }
+        // An Append's observed folder is only the server's guess at where the client found the email.
+        if (action.hasAppend()
+                && !isInboxOrHome(
+                        Objects.requireNonNull(family.findMessage(
+                                        verb.operands().getFirst().id()))
+                                .folder(),
+                        guard)) {
+            return false;
+        }
         if (isInboxOrHome(observedFolder, guard)) {
             return destination != null || Verbs.isDeletion(action);
         }

@@ -1,19 +1,19 @@
 package org.mailrewind.replay.family;
 
-import org.mailrewind.model.proto.ChangeKind;
-import org.mailrewind.model.proto.ChangeReason;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.mailrewind.model.proto.MessageImages;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.replay.ReplayPlan;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.RuleContext.Event;
+import org.mailrewind.replay.ReplayPlan;
 
 /** Remembers what a message's change record needs beyond its two states. */
 public final class ChangeReasons {
@@ -39,7 +39,9 @@ public final class ChangeReasons {
         if (ruleReason != null && kind != ChangeKind.CHANGE_KIND_REMOVED) {
             return ruleReason;
         }
-        return hasFilter && !idsWithCancelledVerb.contains(id.value()) ? ChangeReason.CHANGE_REASON_FILTER : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
+        return hasFilter && !idsWithCancelledVerb.contains(id.value())
+                ? ChangeReason.CHANGE_REASON_FILTER
+                : ChangeReason.CHANGE_REASON_VERB_CANCELLED;
     }
 
     /** Returns whether a client verb has named or created the message, whose live state is {@code live}. */
@@ -68,7 +70,9 @@ public final class ChangeReasons {
         if (isCancelledByOpenRepair) {
             idsWithCancelledVerb.add(images.getMessageId());
         }
-        if (!images.hasAfter() && !images.getUnchanged() && (images.getBefore().getClientObserved() || Verbs.isClientVerb(verb))) {
+        if (!images.hasAfter()
+                && !images.getUnchanged()
+                && (images.getBefore().getClientObserved() || Verbs.isClientVerb(verb))) {
             seenRemovedIds.add(images.getMessageId());
         }
     }

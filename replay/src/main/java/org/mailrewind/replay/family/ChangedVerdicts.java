@@ -1,29 +1,29 @@
 package org.mailrewind.replay.family;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.NoChangeReason;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeReason;
 import org.mailrewind.model.proto.ChangeRecord;
-import org.mailrewind.replay.plan.ChangedDelivery;
-import java.util.Collection;
-import org.mailrewind.model.EmailId;
-import java.util.EnumSet;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.Family;
 import org.mailrewind.model.rules.FamilyVerb;
-import org.mailrewind.model.FolderNames;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.model.Message;
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.model.NoChangeReason;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import org.mailrewind.replay.UnchangedEmail;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.Verbs;
 import org.mailrewind.model.rules.RuleContext.Event;
+import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.replay.plan.ChangedDelivery;
 
 /** Follows the emails whose verdict the open repair changes, to explain those that end without a change record. */
 public final class ChangedVerdicts {
@@ -56,7 +56,8 @@ public final class ChangedVerdicts {
 
         /** Returns whether the message's last event is that rule 4 moved it out of a disposal folder. */
         public boolean wasMovedByFlagging(MessageId id) {
-            return (isFirst(id.value()) ? firstReason : otherReasons == null ? null : otherReasons.get(id.value())) == NoChangeReason.FLAGGED;
+            return (isFirst(id.value()) ? firstReason : otherReasons == null ? null : otherReasons.get(id.value()))
+                    == NoChangeReason.FLAGGED;
         }
 
         /** Describes the email, whose family is {@code live} in the live mailbox. */
@@ -64,7 +65,8 @@ public final class ChangedVerdicts {
             if (isMailboxDeleted) {
                 return new UnchangedEmail(emailId, oldFolder, newFolder, NoChangeReason.MAILBOX_DELETED, List.of());
             }
-            Set<NoChangeReason> reasons = EnumSet.of(firstReason, isAppendSource ? NoChangeReason.MOVED_BY_USER : NoChangeReason.SAME_RESULT);
+            Set<NoChangeReason> reasons =
+                    EnumSet.of(firstReason, isAppendSource ? NoChangeReason.MOVED_BY_USER : NoChangeReason.SAME_RESULT);
             if (otherReasons != null) {
                 reasons.addAll(otherReasons.values());
             }
@@ -74,8 +76,14 @@ public final class ChangedVerdicts {
             if (isOpened && reasons.contains(NoChangeReason.DELETED)) {
                 reasons.add(NoChangeReason.DELETED_AFTER_READING);
             }
-            List<String> folders = live.listMessages().stream().filter(message -> message.emailId().equals(emailId)).map(Message::folder).distinct().sorted().toList();
-            return new UnchangedEmail(emailId, oldFolder, newFolder, reasons.iterator().next(), folders);
+            List<String> folders = live.listMessages().stream()
+                    .filter(message -> message.emailId().equals(emailId))
+                    .map(Message::folder)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            return new UnchangedEmail(
+                    emailId, oldFolder, newFolder, reasons.iterator().next(), folders);
         }
 
         private void setReason(long messageId, NoChangeReason reason) {
@@ -109,14 +117,19 @@ public final class ChangedVerdicts {
             return;
         }
         boolean isToTrash = FolderNames.TRASH.equals(Verbs.findDestination(verb));
-        boolean changesFolder = !images.getUnchanged() && !images.getBefore().getFolder().equals(images.getAfter().getFolder());
+        boolean changesFolder = !images.getUnchanged()
+                && !images.getBefore().getFolder().equals(images.getAfter().getFolder());
         entry.isOpened |= Verbs.isOpening(verb);
         entry.isAppendSource |= verb.hasAppend() && FamilyVerb.hasSource(verb) && !isToTrash;
         if ((verb.hasMove() || verb.hasCopy()) && changesFolder) {
             entry.setReason(images.getMessageId(), isToTrash ? NoChangeReason.DELETED : NoChangeReason.MOVED_BY_USER);
         } else if (Verbs.isRemoval(verb) && changesFolder) {
             entry.setReason(images.getMessageId(), NoChangeReason.DELETED);
-        } else if (verb.hasCutover() && (changesFolder || !images.getBefore().getFlags().equals(images.getAfter().getFlags()))) {
+        } else if (verb.hasCutover()
+                && (changesFolder
+                        || !images.getBefore()
+                                .getFlags()
+                                .equals(images.getAfter().getFlags()))) {
             entry.setReason(images.getMessageId(), NoChangeReason.EARLIER_UNDO);
         }
     }
@@ -124,7 +137,9 @@ public final class ChangedVerdicts {
     void recordEvent(Message message, Event event) {
         Entry entry = entriesByEmailId.get(message.emailId().value());
         if (entry != null && (event == Event.REINSTATED || event == Event.MOVED_BY_FLAGGING)) {
-            entry.setReason(message.id().value(), event == Event.REINSTATED ? NoChangeReason.KEPT_SEEN : NoChangeReason.FLAGGED);
+            entry.setReason(
+                    message.id().value(),
+                    event == Event.REINSTATED ? NoChangeReason.KEPT_SEEN : NoChangeReason.FLAGGED);
         }
     }
 
@@ -132,7 +147,9 @@ public final class ChangedVerdicts {
     void observeCutover(MailboxDiff diff) {
         for (ChangeRecord change : diff.getChangesList()) {
             Entry entry = entriesByEmailId.get(change.getEmailId());
-            if (entry != null && !diff.getDeleted() && entry.isFirst(change.getMessageId())
+            if (entry != null
+                    && !diff.getDeleted()
+                    && entry.isFirst(change.getMessageId())
                     && change.getKind() != ChangeKind.CHANGE_KIND_FLAGS
                     && change.getReason() != ChangeReason.CHANGE_REASON_KEPT_SEEN
                     && change.getReason() != ChangeReason.CHANGE_REASON_FOLDER_DELETED

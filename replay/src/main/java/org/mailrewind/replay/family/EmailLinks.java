@@ -1,11 +1,6 @@
 package org.mailrewind.replay.family;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
-import org.mailrewind.model.DeliveredMessage;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.model.rules.FamilyVerb;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -17,11 +12,16 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.ReplaySource.ContentKey;
 
 /**
@@ -63,7 +63,10 @@ final class EmailLinks {
                 addLink(outline.getPosition(), findOriginalEmailId(outline));
             }
             case EXPUNGE, PURGE, DELETE_FOLDER -> outline.visitEmailIds(unreadRemovedIds::add);
-            case CUTOVER -> outline.parseImages().stream().filter(images -> !images.hasAfter()).forEach(images -> unreadRemovedIds.add(images.getEmailId()));
+            case CUTOVER ->
+                outline.parseImages().stream()
+                        .filter(images -> !images.hasAfter())
+                        .forEach(images -> unreadRemovedIds.add(images.getEmailId()));
             default -> {}
         }
         if (outline.getAction() == Verb.ActionCase.CUTOVER || outline.hasFamilyId()) {
@@ -77,8 +80,14 @@ final class EmailLinks {
     /** Returns the email whose family an Append joined live, or zero. */
     static long findOriginalEmailId(RecordOutline append) {
         Verb verb = append.parseRecord().getVerb();
-        long messageId = FamilyVerb.hasSource(verb) ? verb.getMessages(0).getMessageId() : verb.getAppend().getEqualMessageId();
-        return append.parseImages().stream().filter(images -> images.getMessageId() == messageId).mapToLong(MessageImages::getEmailId).findAny().orElse(0);
+        long messageId = FamilyVerb.hasSource(verb)
+                ? verb.getMessages(0).getMessageId()
+                : verb.getAppend().getEqualMessageId();
+        return append.parseImages().stream()
+                .filter(images -> images.getMessageId() == messageId)
+                .mapToLong(MessageImages::getEmailId)
+                .findAny()
+                .orElse(0);
     }
 
     void addGuardLink(long emailId, long familyId) {
@@ -98,20 +107,21 @@ final class EmailLinks {
     /** Returns false if the email, which the observed history delivers, is certainly alone in its family. */
     boolean mayHaveRelatives(long emailId, DeliveredMessage delivered, ReplaySource source) {
         indexAppendedEmails(source);
-        return linksByEmail.containsKey(emailId) || appendedBodySizes.contains(delivered.sizeBytes() - delivered.headerSizeBytes());
+        return linksByEmail.containsKey(emailId)
+                || appendedBodySizes.contains(delivered.sizeBytes() - delivered.headerSizeBytes());
     }
 
     /** Adds the links of the email's family. A later call for another email can add to that family. */
-void lookUpFamily(long emailId, ReplaySource source) {
-followLinks(emailId, memberId -> lookUpRelatives(memberId, source));
-}
+    void lookUpFamily(long emailId, ReplaySource source) {
+        followLinks(emailId, memberId -> lookUpRelatives(memberId, source));
+    }
 
-/** Returns the emails of a family that has been looked up, with {@code emailId} first. */
-LongList listLinkedEmails(long emailId) {
-return followLinks(emailId, _ -> {});
-}
+    /** Returns the emails of a family that has been looked up, with {@code emailId} first. */
+    LongList listLinkedEmails(long emailId) {
+        return followLinks(emailId, _ -> {});
+    }
 
-private LongList followLinks(long emailId, LongConsumer visitor) {
+    private LongList followLinks(long emailId, LongConsumer visitor) {
         LongList emailIds = LongArrayList.of(emailId);
         LongSet visitedIds = new LongOpenHashSet(emailIds);
         for (int index = 0; index < emailIds.size(); index++) {
@@ -147,14 +157,18 @@ private LongList followLinks(long emailId, LongConsumer visitor) {
     }
 
     long estimateSizeBytes() {
-        return ENTRY_SIZE_BYTES * ((long) appendedIds.size() + unreadFamilyIds.size() + indexedIds.size() + listedHashes.size()) + (long) Long.BYTES * unreadRemovedIds.size()
-                + OBJECT_ENTRY_SIZE_BYTES * ((long) linksByEmail.size() + firstIdsByKey.size() + contentIdsByEmail.size());
+        return ENTRY_SIZE_BYTES
+                        * ((long) appendedIds.size() + unreadFamilyIds.size() + indexedIds.size() + listedHashes.size())
+                + (long) Long.BYTES * unreadRemovedIds.size()
+                + OBJECT_ENTRY_SIZE_BYTES
+                        * ((long) linksByEmail.size() + firstIdsByKey.size() + contentIdsByEmail.size());
     }
 
     /** Only an appended email joins a family, so a delivery in the observed history can equal only the observed Appends. */
     private void lookUpRelatives(long emailId, ReplaySource source) {
         if (unreadFamilyIds.remove(emailId)) {
-            source.listGuardedMessages(emailId).forEach(message -> addLink(emailId, message.emailId().value()));
+            source.listGuardedMessages(emailId)
+                    .forEach(message -> addLink(emailId, message.emailId().value()));
         }
         if (appendedIds.isEmpty() && !mayBeAppended(emailId)) {
             return;
@@ -178,7 +192,8 @@ private LongList followLinks(long emailId, LongConsumer visitor) {
 
     private void assignContentId(long emailId, ReplaySource source) {
         if (!contentIdsByEmail.containsKey(emailId)) {
-            long contentId = firstIdsByDigest.computeIfAbsent(source.computeContentDigest(new EmailId(emailId)), _ -> emailId);
+            long contentId =
+                    firstIdsByDigest.computeIfAbsent(source.computeContentDigest(new EmailId(emailId)), _ -> emailId);
             contentIdsByEmail.put(emailId, contentId);
             if (mayBeAppended(Math.max(emailId, contentId))) {
                 addLink(emailId, contentId);
@@ -192,7 +207,9 @@ private LongList followLinks(long emailId, LongConsumer visitor) {
 
     private void addLink(long emailId, long otherId) {
         if (otherId != 0 && otherId != emailId) {
-            hasNewCandidates |= linksByEmail.computeIfAbsent(emailId, _ -> new LongOpenHashSet(1)).add(otherId);
+            hasNewCandidates |= linksByEmail
+                    .computeIfAbsent(emailId, _ -> new LongOpenHashSet(1))
+                    .add(otherId);
             linksByEmail.computeIfAbsent(otherId, _ -> new LongOpenHashSet(1)).add(emailId);
         }
     }

@@ -1,33 +1,33 @@
 package org.mailrewind.replay.family;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.mailrewind.model.DeliveredMessage;
-import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.replay.plan.Differences;
-import org.mailrewind.model.rules.Family;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.mailrewind.replay.plan.Planner;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.Family;
+import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.replay.ReplaySource;
-import java.util.stream.Stream;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.family.FamilyLoader.Request;
+import org.mailrewind.replay.plan.Differences;
+import org.mailrewind.replay.plan.Planner;
 import org.mailrewind.replay.plan.Planner.PlannedDelivery;
 
 /**
@@ -89,7 +89,8 @@ public final class Families {
         Differences differences = planner.getDifferences();
         folderUsers.addAffectedEmails(differences.computeFolderStarts(), previousPosition, source);
         coveredFolderUsers.addAffectedEmails(differences.computeCoveredFolderStarts(), previousPosition, source);
-        boolean startsFollowing = !followsEveryEmail && planner.getLiveLayout().isDeleted() != planner.getNewPlan().isDeleted();
+        boolean startsFollowing = !followsEveryEmail
+                && planner.getLiveLayout().isDeleted() != planner.getNewPlan().isDeleted();
         if (plan.isVerification() || (startsFollowing && restoresOutdatedMailbox())) {
             addEveryEmail(source);
         }
@@ -101,7 +102,9 @@ public final class Families {
 
     /** Returns whether the mailbox returns with stored contents that may lack repairs of the old plan. */
     public boolean restoresOutdatedMailbox() {
-        return planner.hasCutoverWhileDeleted() && planner.getLiveLayout().isDeleted() && !planner.getNewPlan().isDeleted();
+        return planner.hasCutoverWhileDeleted()
+                && planner.getLiveLayout().isDeleted()
+                && !planner.getNewPlan().isDeleted();
     }
 
     public void visitResults(Consumer<FamilyResult> visitor) {
@@ -116,15 +119,17 @@ public final class Families {
 
     public @Nullable DeliveredMessage findDeliveredMessage(MessageId id) {
         FamilyReplay family = table.findFamily(id.getPosition());
-        return family != null && id.getOrdinal() == 0 && family.firstEmailId == id.getPosition() ? family.delivered : null;
+        return family != null && id.getOrdinal() == 0 && family.firstEmailId == id.getPosition()
+                ? family.delivered
+                : null;
     }
 
-/** Returns the email id of each message of the families that have changed since the last call, or null for the first call. */
-public @Nullable Long2LongMap takeTouchedMessages() {
-Long2LongMap messages = table.touchedMessages;
-table.touchedMessages = new Long2LongOpenHashMap(0);
-return messages;
-}
+    /** Returns the email id of each message of the families that have changed since the last call, or null for the first call. */
+    public @Nullable Long2LongMap takeTouchedMessages() {
+        Long2LongMap messages = table.touchedMessages;
+        table.touchedMessages = new Long2LongOpenHashMap(0);
+        return messages;
+    }
 
     public ChangeReasons getReasons() {
         return context.reasons;
@@ -140,7 +145,10 @@ return messages;
 
     /** Estimates the heap that does not follow from {@link #getMessageCount}. */
     public long estimateOtherBytes() {
-        return context.keywordSets.getSizeBytes() + context.links.estimateSizeBytes() + context.reasons.estimateSizeBytes() + (long) REQUEST_SIZE_BYTES * requests.size();
+        return context.keywordSets.getSizeBytes()
+                + context.links.estimateSizeBytes()
+                + context.reasons.estimateSizeBytes()
+                + (long) REQUEST_SIZE_BYTES * requests.size();
     }
 
     private void followDelivery(DeliveryOutline delivery, PlannedDelivery planned) {
@@ -163,7 +171,8 @@ return messages;
             context.reasons.recordCancellation(outline.getPosition());
         }
         if (outline.getAction() == Verb.ActionCase.CUTOVER) {
-            context.changedVerdicts.observeCutover(outline.parseRecord().getVerb().getCutover().getDiff());
+            context.changedVerdicts.observeCutover(
+                    outline.parseRecord().getVerb().getCutover().getDiff());
         } else if (outline.getAction() == Verb.ActionCase.APPEND) {
             FamilyReplay family = table.findFamily(EmailLinks.findOriginalEmailId(outline));
             if (family != null) {
@@ -185,7 +194,9 @@ return messages;
         LongConsumer addEmail = emailId -> planner.getDifferences().addEmail(emailId, plan.getStartPosition() + 1);
         source.visitRecords(plan.getStartPosition(), outline -> outline.visitEmailIds(addEmail));
         if (!plan.isVerification()) {
-            source.getFolderNames().forEach(folder -> source.forEachMessage(folder, message -> addEmail.accept(message.emailId().value())));
+            source.getFolderNames()
+                    .forEach(folder -> source.forEachMessage(
+                            folder, message -> addEmail.accept(message.emailId().value())));
         }
     }
 
@@ -194,7 +205,9 @@ return messages;
         for (String folder : source.getFolderNames()) {
             source.forEachMessage(folder, message -> {
                 if (table.findFamily(message.emailId().value()) == null) {
-                    messagesByEmail.computeIfAbsent(message.emailId().value(), _ -> new ArrayList<>(1)).add(context.internMessage(message, null));
+                    messagesByEmail
+                            .computeIfAbsent(message.emailId().value(), _ -> new ArrayList<>(1))
+                            .add(context.internMessage(message, null));
                     context.messageCount++;
                 }
             });
@@ -210,7 +223,8 @@ return messages;
         LongList emailIds = new LongArrayList(startsByEmail.keySet());
         if (context.links.takeNewCandidates()) {
             for (FamilyReplay family : table.listFamilies()) {
-                if (family.delivered == null || context.links.mayHaveRelatives(family.firstEmailId, family.delivered, source)) {
+                if (family.delivered == null
+                        || context.links.mayHaveRelatives(family.firstEmailId, family.delivered, source)) {
                     emailIds.add(family.firstEmailId);
                 }
             }
@@ -244,12 +258,18 @@ return messages;
         for (long emailId : emailIds) {
             FamilyReplay family = table.findFamily(emailId);
             firstEmailId = Math.min(firstEmailId, emailId);
-            start = Math.min(start, Math.min(startsByEmail.getOrDefault(emailId, start), family == null ? start : family.startPosition));
+            start = Math.min(
+                    start,
+                    Math.min(
+                            startsByEmail.getOrDefault(emailId, start), family == null ? start : family.startPosition));
             isAffected |= startsByEmail.containsKey(emailId) || (family != null && family.isAffected);
         }
         start = Math.max(start, firstEmailId);
         FamilyReplay present = table.findFamily(firstEmailId);
-        if (present == null || present.emailCount != emailIds.size() || present.startPosition != start || present.isAffected != isAffected) {
+        if (present == null
+                || present.emailCount != emailIds.size()
+                || present.startPosition != start
+                || present.isAffected != isAffected) {
             emailIds.forEach(table::removeEmail);
             requests.add(new Request(emailIds, firstEmailId, start, isAffected, new ArrayList<>(0)));
         }
@@ -259,7 +279,8 @@ return messages;
         if (requests.isEmpty()) {
             return;
         }
-        long firstPosition = requests.stream().mapToLong(Request::startPosition).min().orElseThrow();
+        long firstPosition =
+                requests.stream().mapToLong(Request::startPosition).min().orElseThrow();
         FamilyTable loaded = FamilyLoader.loadFamilies(requests, context, source);
         requests.clear();
         source.visitRecords(firstPosition - 1, outline -> {
@@ -267,12 +288,14 @@ return messages;
                 loaded.replayRecord(outline);
             }
             if (context.keywordSets.needsCollection(context.messageCount)) {
-                context.keywordSets.collectGarbage(Stream.concat(table.listFamilies().stream(), loaded.listFamilies().stream()));
+                context.keywordSets.collectGarbage(
+                        Stream.concat(table.listFamilies().stream(), loaded.listFamilies().stream()));
             }
         });
         for (long emailId : loaded.getEmailIds().toLongArray()) {
             FamilyReplay family = Objects.requireNonNull(loaded.findFamily(emailId));
-            if (!plan.isVerification() || (family.isVerifiable() && !family.computeResult(context).isUnchanged())) {
+            if (!plan.isVerification()
+                    || (family.isVerifiable() && !family.computeResult(context).isUnchanged())) {
                 table.addEmail(emailId, family);
             } else {
                 loaded.removeEmail(emailId);

@@ -1,24 +1,26 @@
 package org.mailrewind.replay.family;
 
-import java.util.stream.Collectors;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.model.rules.Family;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.MessageImages;
-import java.util.Objects;
+import org.mailrewind.model.rules.Family;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
-import java.util.Set;
+
 /** Replays families that were found to be affected only after some of their records had passed. It reads the history again. */
 final class FamilyLoader {
     /** A family to replay from {@code startPosition}. {@code messages} collects its live messages before that. */
-    record Request(LongList emailIds, long firstEmailId, long startPosition, boolean isAffected, List<Message> messages) {}
+    record Request(
+            LongList emailIds, long firstEmailId, long startPosition, boolean isAffected, List<Message> messages) {}
 
     private final ReplayContext context;
     private final ReplaySource source;
@@ -39,7 +41,12 @@ final class FamilyLoader {
         new FamilyLoader(context, source).collectMessages(requests);
         FamilyTable table = new FamilyTable(context);
         for (Request request : requests) {
-            FamilyReplay family = new FamilyReplay(request.firstEmailId(), request.emailIds().size(), request.startPosition(), new Family(request.messages()), context);
+            FamilyReplay family = new FamilyReplay(
+                    request.firstEmailId(),
+                    request.emailIds().size(),
+                    request.startPosition(),
+                    new Family(request.messages()),
+                    context);
             family.isAffected = request.isAffected();
             request.emailIds().forEach(emailId -> table.addEmail(emailId, family));
             context.messageCount -= request.messages().size();
@@ -62,10 +69,15 @@ final class FamilyLoader {
             return;
         }
         source.visitRecords(firstPosition - 1, this::collectFirstImages);
-        Set<EmailId> emailIds = requestsByOldEmail.keySet().longStream().mapToObj(EmailId::new).collect(Collectors.toSet());
+        Set<EmailId> emailIds =
+                requestsByOldEmail.keySet().longStream().mapToObj(EmailId::new).collect(Collectors.toSet());
         for (Message message : source.listMessages(emailIds)) {
             if (!recordedMessageIds.contains(message.id().value())) {
-                addMessage(Objects.requireNonNull(requestsByOldEmail.get(message.emailId().value())), message, Long.MAX_VALUE);
+                addMessage(
+                        Objects.requireNonNull(
+                                requestsByOldEmail.get(message.emailId().value())),
+                        message,
+                        Long.MAX_VALUE);
             }
         }
     }
@@ -78,15 +90,24 @@ final class FamilyLoader {
         }
         for (MessageImages images : outline.parseImages()) {
             Request request = requestsByOldEmail.get(images.getEmailId());
-            if (request != null && outline.getPosition() >= request.startPosition() && recordedMessageIds.add(images.getMessageId()) && images.hasBefore()) {
-                addMessage(request, Message.fromImage(images.getMessageId(), images.getEmailId(), images.getBefore()), outline.getPosition());
+            if (request != null
+                    && outline.getPosition() >= request.startPosition()
+                    && recordedMessageIds.add(images.getMessageId())
+                    && images.hasBefore()) {
+                addMessage(
+                        request,
+                        Message.fromImage(images.getMessageId(), images.getEmailId(), images.getBefore()),
+                        outline.getPosition());
             }
         }
     }
 
     /** @param message its state just before {@code position} */
     private void addMessage(Request request, Message message, long position) {
-        request.messages().add(context.internMessage(context.planner.getLiveLayout().rewindMessage(message, request.startPosition(), position), null));
+        request.messages()
+                .add(context.internMessage(
+                        context.planner.getLiveLayout().rewindMessage(message, request.startPosition(), position),
+                        null));
         context.messageCount++;
     }
 }

@@ -1,18 +1,18 @@
 package org.mailrewind.replay.family;
 
 import java.util.ArrayList;
-import org.mailrewind.model.proto.ConfirmSeen;
-import org.mailrewind.model.rules.Family;
-import org.mailrewind.model.rules.FamilyVerb;
-import org.mailrewind.model.Flags;
 import java.util.List;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ConfirmSeen;
 import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.replay.plan.Planner;
-import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.Family;
+import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.model.rules.FamilyVerb.Operand;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.plan.Planner;
 
 /** One family's part of a history record. */
 final class FamilyRecord {
@@ -31,7 +31,12 @@ final class FamilyRecord {
     /** Returns the verb for the rules, given the live family before it. */
     FamilyVerb createVerb(RecordOutline outline, Family live, Planner planner) {
         Verb verb = outline.parseRecord().getVerb();
-        return new FamilyVerb(outline.getPosition(), verb, listOperands(verb, live), createsEmail, verb.hasDeliver() ? planner.findPlacements(outline.readDelivery()) : List.of());
+        return new FamilyVerb(
+                outline.getPosition(),
+                verb,
+                listOperands(verb, live),
+                createsEmail,
+                verb.hasDeliver() ? planner.findPlacements(outline.readDelivery()) : List.of());
     }
 
     private List<Operand> listOperands(Verb verb, Family live) {
@@ -55,7 +60,11 @@ final class FamilyRecord {
 
     private static List<Operand> listCoveredMessages(ConfirmSeen confirmSeen, Family live) {
         return live.listMessages().stream()
-                .filter(message -> message.folder().equals(confirmSeen.getFolder()) && Flags.hasAny(message.flags(), Flags.SEEN) && !confirmSeen.getExcludedMessageIdsList().contains(message.id().value()))
+                .filter(message -> message.folder().equals(confirmSeen.getFolder())
+                        && Flags.hasAny(message.flags(), Flags.SEEN)
+                        && !confirmSeen
+                                .getExcludedMessageIdsList()
+                                .contains(message.id().value()))
                 .map(message -> new Operand(message.id(), message.emailId(), 0, message.folder(), false, false))
                 .toList();
     }

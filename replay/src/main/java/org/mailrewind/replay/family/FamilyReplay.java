@@ -1,23 +1,24 @@
 package org.mailrewind.replay.family;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.Family;
 import org.mailrewind.model.rules.FamilyTimeline;
 import org.mailrewind.model.rules.FamilyVerb;
-import org.mailrewind.model.Guard;
-import java.util.HashSet;
-import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.model.Message;
-import org.mailrewind.model.MessageId;
-import org.mailrewind.model.proto.MessageImages;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.model.rules.RuleContext;
-import java.util.Set;
+import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.plan.Spans;
-import org.mailrewind.model.proto.Verb;
+
 /** One family on the live and on the repaired timeline. It needs the plan and its own records, and nothing of other families. */
 final class FamilyReplay {
     /** The rules' view of the mailbox at the new cutover, which a later record can still change. */
@@ -49,10 +50,12 @@ final class FamilyReplay {
     boolean isAffected;
 
     /** The live row of the first email's only delivered message, while the history tells all of it. */
-    @Nullable DeliveredMessage delivered;
+    @Nullable
+    DeliveredMessage delivered;
 
     /** {@link FamilyTable}'s scratch space while it splits a record. */
-    @Nullable FamilyRecord pendingRecord;
+    @Nullable
+    FamilyRecord pendingRecord;
 
     private final FamilyTimeline timeline;
     private Family live;
@@ -102,7 +105,8 @@ final class FamilyReplay {
         }
         CutoverContext cutover = new CutoverContext(context, new HashSet<>(0));
         Family repaired = timeline.computeCutoverResult(live, cutover);
-        FamilyResult result = new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
+        FamilyResult result =
+                new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
         cachedResult = Math.max(getMessageCount(), repaired.getMessageCount()) > 1 ? result : null;
         return result;
     }
@@ -140,27 +144,41 @@ final class FamilyReplay {
     /** Takes over the protection that an earlier release gave, unless the present rules have replayed its cause. */
     private void readEarlierReleaseState(FamilyVerb verb, FamilyRecord part, Family after, ReplayContext context) {
         Spans spans = context.planner.getSpans();
-        hasRecordInEarlierReleaseSpan |= spans.isInSpanOfEarlierRelease(verb.position()) && !(verb.verb().hasCutover() && part.images.isEmpty());
+        hasRecordInEarlierReleaseSpan |=
+                spans.isInSpanOfEarlierRelease(verb.position()) && !(verb.verb().hasCutover() && part.images.isEmpty());
         Guard adopted = verb.verb().hasAdoptGuards() ? after.getGuard() : null;
         for (int index = 0; index < part.ordinals.size() && live.getGuard() == null; index++) {
             adopted = LiveFamilies.convertPendingReturn(verb.verb().getMessages(part.ordinals.get(index)), context);
             live.setGuard(adopted);
         }
-        hasEarlierReleaseProtection |= (adopted != null && !verb.verb().hasAdoptGuards()) || (verb.isForwarded() && !spans.followsCurrentCutover(verb.position()));
+        hasEarlierReleaseProtection |= (adopted != null && !verb.verb().hasAdoptGuards())
+                || (verb.isForwarded() && !spans.followsCurrentCutover(verb.position()));
         if (adopted != null && timeline.getFamily().getGuard() == null && !hasRecordInEarlierReleaseSpan) {
             timeline.getFamily().setGuard(adopted);
         }
     }
 
     private void updateDelivered(Verb verb, MessageImages images) {
-        if (delivered == null || verb.hasDeliver() || images.getMessageId() != MessageId.of(firstEmailId, 0).value()) {
+        if (delivered == null
+                || verb.hasDeliver()
+                || images.getMessageId() != MessageId.of(firstEmailId, 0).value()) {
             return;
         }
-        boolean keepsUid = !verb.hasMove() && !images.getReturned() && (images.getUnchanged() || images.getAfter().getFolder().equals(images.getBefore().getFolder()));
+        boolean keepsUid = !verb.hasMove()
+                && !images.getReturned()
+                && (images.getUnchanged()
+                        || images.getAfter()
+                                .getFolder()
+                                .equals(images.getBefore().getFolder()));
         if (!keepsUid) {
             delivered = null;
         } else if (verb.getFetch().getLevelValue() > delivered.shown().getNumber()) {
-            delivered = new DeliveredMessage(delivered.uid(), verb.getFetch().getLevel(), delivered.sizeBytes(), delivered.headerSizeBytes(), delivered.internalDateMs());
+            delivered = new DeliveredMessage(
+                    delivered.uid(),
+                    verb.getFetch().getLevel(),
+                    delivered.sizeBytes(),
+                    delivered.headerSizeBytes(),
+                    delivered.internalDateMs());
         }
     }
 }

@@ -1,24 +1,26 @@
 package org.mailrewind.replay.family;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import org.mailrewind.model.proto.HistoryRecord;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
-import org.mailrewind.model.proto.MessageImages;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.mailrewind.replay.RecordOutline;
-import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.Set;
-import org.mailrewind.model.proto.Verb;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.RecordOutline;
+
 /** A set of families that are replayed together. It gives each record to those that it concerns, and parses no other record. */
 final class FamilyTable {
     private final ReplayContext context;
@@ -30,13 +32,15 @@ final class FamilyTable {
     private @Nullable Map<String, Set<FamilyReplay>> familiesByFolder;
 
     /** The email id of each message whose change record may have changed, or null if they are not collected. */
-@Nullable Long2LongMap touchedMessages;
+    @Nullable
+    Long2LongMap touchedMessages;
 
     FamilyTable(ReplayContext context) {
         this.context = context;
     }
 
-    @Nullable FamilyReplay findFamily(long emailId) {
+    @Nullable
+    FamilyReplay findFamily(long emailId) {
         return familiesByEmail.get(emailId);
     }
 
@@ -90,8 +94,8 @@ final class FamilyTable {
                 markTouched(part.family);
                 part.family.replayRecord(outline, part, cancellingUndo, context);
                 markTouched(part.family);
-                }
-indexFolders(part.family);
+            }
+            indexFolders(part.family);
         }
         parts.clear();
     }
@@ -109,7 +113,10 @@ indexFolders(part.family);
         return switch (outline.getAction()) {
             case CUTOVER -> listFamilies();
             case RENAME_FOLDER, CONFIRM_SEEN -> takeFolderUsers(outline.readActionFolder());
-            case DELETE_FOLDER -> outline.parseRecord().getVerb().getDeleteFolder().getPartial() ? List.of() : takeFolderUsers(outline.readActionFolder());
+            case DELETE_FOLDER ->
+                outline.parseRecord().getVerb().getDeleteFolder().getPartial()
+                        ? List.of()
+                        : takeFolderUsers(outline.readActionFolder());
             default -> List.of();
         };
     }
@@ -159,14 +166,17 @@ indexFolders(part.family);
     private void indexFolders(FamilyReplay family) {
         Map<String, Set<FamilyReplay>> index = familiesByFolder;
         if (index != null) {
-            family.visitFolders(folder -> index.computeIfAbsent(folder, _ -> new ReferenceOpenHashSet<>(1)).add(family));
+            family.visitFolders(
+                    folder -> index.computeIfAbsent(folder, _ -> Collections.newSetFromMap(new IdentityHashMap<>(1)))
+                            .add(family));
         }
     }
 
     private void markTouched(FamilyReplay family) {
         Long2LongMap touched = touchedMessages;
-if (touched != null) {
-family.visitMessages(message -> touched.put(message.id().value(), message.emailId().value()));
+        if (touched != null) {
+            family.visitMessages(message ->
+                    touched.put(message.id().value(), message.emailId().value()));
         }
     }
 }

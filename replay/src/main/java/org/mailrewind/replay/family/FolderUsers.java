@@ -1,17 +1,17 @@
 package org.mailrewind.replay.family;
 
 import java.util.Collections;
-import org.mailrewind.replay.DeliveryOutline;
 import java.util.Map;
+import java.util.Objects;
+import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.Message;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
-import java.util.Objects;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.Verbs;
-import org.mailrewind.model.Deliveries.Placement;
 
 /** Rule 2: finds the emails that use a differing folder as a live folder, home, target, observed folder or destination. */
 final class FolderUsers {
@@ -32,7 +32,8 @@ final class FolderUsers {
         }
         boolean hasNewFolders = !starts.equals(startsByFolder);
         startsByFolder = starts;
-        source.visitRecords(hasNewFolders ? Collections.min(starts.values()) - 1 : previousPosition, this::examineRecord);
+        source.visitRecords(
+                hasNewFolders ? Collections.min(starts.values()) - 1 : previousPosition, this::examineRecord);
         if (hasNewFolders && includesUnrecordedMessages) {
             for (String folder : source.getFolderNames()) {
                 if (source.mayHaveGuards() || starts.containsKey(folder)) {
@@ -51,7 +52,9 @@ final class FolderUsers {
             }
         }
         // Before the first cutover, every observed folder and destination is the folder of an image.
-        if (!outline.followsCutover() && outline.getAction() != Verb.ActionCase.CUTOVER && outline.testAllFolders(folder -> !startsByFolder.containsKey(folder))) {
+        if (!outline.followsCutover()
+                && outline.getAction() != Verb.ActionCase.CUTOVER
+                && outline.testAllFolders(folder -> !startsByFolder.containsKey(folder))) {
             return;
         }
         for (MessageImages images : outline.parseImages()) {

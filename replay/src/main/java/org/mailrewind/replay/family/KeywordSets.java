@@ -1,10 +1,11 @@
 package org.mailrewind.replay.family;
 
-import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.Flags;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagSet;
+
 /** Lets messages with equal keywords share one set, which can take 64 KiB. */
 final class KeywordSets {
     private static final int MIN_COLLECTED_BYTES = 64 * 1024;

@@ -1,18 +1,19 @@
 package org.mailrewind.replay.family;
 
-import org.mailrewind.model.rules.Family;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Guard;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
 import org.mailrewind.model.proto.LayoutEventKind;
-import java.util.List;
-import org.mailrewind.model.Message;
-import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.rules.RuleContext;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.Family;
+import org.mailrewind.model.rules.RuleContext;
+
 /** Derives a live family from records. Each of its messages carries exactly the guard that the store has for it. */
 final class LiveFamilies {
     private LiveFamilies() {}
@@ -47,14 +48,16 @@ final class LiveFamilies {
 
     private static Message followEvent(Message message, LayoutEvent event, Verb verb) {
         boolean isRename = event.getKind() == LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_RENAMED;
-        Message result = isRename && message.folder().equals(event.getName()) ? message.withFolder(event.getNewName()) : message;
+        Message result =
+                isRename && message.folder().equals(event.getName()) ? message.withFolder(event.getNewName()) : message;
         Guard guard = message.guard();
         if (guard == null || !guard.home().equals(event.getName())) {
             return result;
         }
         return switch (event.getKind()) {
             case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> result.withGuard(guard.withHome(event.getNewName()));
-            case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> result.withGuard(guard.withDeletedHome(verb.getDeleteFolder().getFolderId()));
+            case LAYOUT_EVENT_KIND_FOLDER_REMOVED ->
+                result.withGuard(guard.withDeletedHome(verb.getDeleteFolder().getFolderId()));
             default -> result;
         };
     }

@@ -1,17 +1,18 @@
 package org.mailrewind.replay.family;
 
-import org.mailrewind.model.EmailId;
-import org.mailrewind.model.rules.Family;
-import org.mailrewind.model.proto.FlagSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.mailrewind.replay.plan.Planner;
-import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.rules.Family;
 import org.mailrewind.model.rules.RuleContext;
+import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.replay.plan.Planner;
+
 /** What the families of one mailbox share, and the rules' view of it at the record being replayed. */
 final class ReplayContext implements RuleContext {
     final long openUndo;
@@ -45,7 +46,14 @@ final class ReplayContext implements RuleContext {
     /** Returns an equal message that shares its folder name and its flags with others, and its ids with {@code previous}. */
     Message internMessage(Message message, @Nullable Message previous) {
         Message ids = previous == null ? message : previous;
-        return new Message(ids.id(), ids.emailId(), folderNames.computeIfAbsent(message.folder(), name -> name), internFlags(message.flags()), message.isClientObserved(), 0, message.guard());
+        return new Message(
+                ids.id(),
+                ids.emailId(),
+                folderNames.computeIfAbsent(message.folder(), name -> name),
+                internFlags(message.flags()),
+                message.isClientObserved(),
+                0,
+                message.guard());
     }
 
     @Override

@@ -1,29 +1,30 @@
 package org.mailrewind.replay.mailbox;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.mailrewind.model.proto.ChangeKind;
-import org.mailrewind.model.proto.ChangeReason;
-import org.mailrewind.model.proto.ChangeRecord;
-import org.mailrewind.replay.family.ChangedVerdicts;
-import java.util.Comparator;
-import org.mailrewind.replay.family.Families;
-import org.mailrewind.replay.family.FamilyResult;
-import org.mailrewind.model.Flags;
-import org.mailrewind.model.Guard;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import org.mailrewind.model.proto.MailboxDiff;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeReason;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImage;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.mailrewind.replay.plan.Planner;
 import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.replay.family.ChangedVerdicts;
+import org.mailrewind.replay.family.Families;
+import org.mailrewind.replay.family.FamilyResult;
+import org.mailrewind.replay.plan.Planner;
+
 /** Turns the families' results into change records. A deleted mailbox compares as having nothing, except for what its restoration removes. */
 final class DiffBuilder {
     private final Planner planner;
@@ -60,7 +61,8 @@ final class DiffBuilder {
 
     /** Returns a diff with only {@code deleted} and the change records of {@code messageIds}. */
     MailboxDiff buildChanges(long[] messageIds) {
-        MailboxDiff.Builder diff = MailboxDiff.newBuilder().setDeleted(planner.getNewPlan().isDeleted());
+        MailboxDiff.Builder diff =
+                MailboxDiff.newBuilder().setDeleted(planner.getNewPlan().isDeleted());
         for (long messageId : messageIds) {
             MessageId id = new MessageId(messageId);
             FamilyResult result = families.findResult(emailIdsByCopy.getOrDefault(messageId, id.getPosition()));
@@ -79,11 +81,13 @@ final class DiffBuilder {
 
     /** See {@link MailboxReplay#listUnchangedEmails}. */
     List<UnchangedEmail> listUnchangedEmails() {
-        boolean isMailboxDeleted = planner.getLiveLayout().isDeleted() || planner.getNewPlan().isDeleted();
+        boolean isMailboxDeleted =
+                planner.getLiveLayout().isDeleted() || planner.getNewPlan().isDeleted();
         List<UnchangedEmail> emails = new ArrayList<>();
         List<Message> messages = new ArrayList<>();
         for (ChangedVerdicts.Entry entry : families.getChangedVerdicts().getEntries()) {
-            FamilyResult result = Objects.requireNonNull(families.findResult(entry.getEmailId().value()));
+            FamilyResult result = Objects.requireNonNull(
+                    families.findResult(entry.getEmailId().value()));
             boolean hasChange = false;
             // The new verdict may give such a message a keyword like $Junk, which must not hide it from the operator.
             boolean staysByFlagging = false;
@@ -92,7 +96,8 @@ final class DiffBuilder {
             for (Message message : messages) {
                 ChangeKind kind = classifyChange(result, message.id());
                 hasChange |= kind != null && message.emailId().equals(entry.getEmailId());
-                staysByFlagging |= (kind == null || kind == ChangeKind.CHANGE_KIND_FLAGS) && entry.wasMovedByFlagging(message.id());
+                staysByFlagging |= (kind == null || kind == ChangeKind.CHANGE_KIND_FLAGS)
+                        && entry.wasMovedByFlagging(message.id());
             }
             if (!hasChange || (staysByFlagging && !isMailboxDeleted)) {
                 emails.add(entry.describeEmail(result.live(), isMailboxDeleted));
@@ -123,7 +128,10 @@ final class DiffBuilder {
     private boolean hasHiddenChange(FamilyResult result, MessageId id) {
         Message before = result.live().findMessage(id);
         Message after = planner.getNewPlan().isDeleted() ? null : result.findRepairedMessage(id);
-        return before != null && after != null && (!Guard.areEquivalent(before.guard(), after.guard()) || Guard.getFamilyId(before) != Guard.getFamilyId(after));
+        return before != null
+                && after != null
+                && (!Guard.areEquivalent(before.guard(), after.guard())
+                        || Guard.getFamilyId(before) != Guard.getFamilyId(after));
     }
 
     private ChangeRecord createRecord(FamilyResult result, MessageId id, ChangeKind kind) {
@@ -133,7 +141,10 @@ final class DiffBuilder {
         ChangeRecord.Builder change = ChangeRecord.newBuilder()
                 .setMessageId(id.value())
                 .setKind(kind)
-                .setReason(after != null && result.returnedIds().contains(id) ? ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN : families.getReasons().chooseReason(id, kind))
+                .setReason(
+                        after != null && result.returnedIds().contains(id)
+                                ? ChangeReason.CHANGE_REASON_DELETE_OVERRIDDEN
+                                : families.getReasons().chooseReason(id, kind))
                 .setCompensation(isSeen);
         if (before != null) {
             change.setEmailId(before.emailId().value()).setBefore(createImage(before, isSeen));
@@ -145,6 +156,8 @@ final class DiffBuilder {
     }
 
     private static MessageImage createImage(Message message, boolean isSeen) {
-        return new Message(message.id(), message.emailId(), message.folder(), message.flags(), isSeen, 0, message.guard()).toImage();
+        return new Message(
+                        message.id(), message.emailId(), message.folder(), message.flags(), isSeen, 0, message.guard())
+                .toImage();
     }
 }

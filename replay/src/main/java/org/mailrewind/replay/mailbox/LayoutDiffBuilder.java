@@ -1,23 +1,24 @@
 package org.mailrewind.replay.mailbox;
 
-import org.mailrewind.model.EmailId;
-import org.mailrewind.replay.family.Families;
-import org.mailrewind.model.proto.FolderChangeKind;
-import org.mailrewind.model.proto.FolderRecord;
-import java.util.HashSet;
-import org.mailrewind.replay.plan.LiveLayout;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.replay.plan.Plan;
-import org.mailrewind.replay.plan.Planner;
-import org.mailrewind.replay.ReplaySource;
-import org.mailrewind.model.RulesVersion;
-import java.util.Set;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_CREATED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
 import static org.mailrewind.model.proto.FolderChangeKind.FOLDER_CHANGE_KIND_UNSUBSCRIBED;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashSet;
+import java.util.Set;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.RulesVersion;
+import org.mailrewind.model.proto.FolderChangeKind;
+import org.mailrewind.model.proto.FolderRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.replay.ReplaySource;
+import org.mailrewind.replay.family.Families;
+import org.mailrewind.replay.plan.LiveLayout;
+import org.mailrewind.replay.plan.Plan;
+import org.mailrewind.replay.plan.Planner;
 
 /** Rule 2: applies to the live mailbox what the two plans differ in, other than messages. Each instance builds one diff. */
 final class LayoutDiffBuilder {
@@ -37,7 +38,8 @@ final class LayoutDiffBuilder {
         this.layout = planner.getLiveLayout();
         this.families = families;
         this.live = live;
-        this.ignoresOldPlan = families.restoresOutdatedMailbox() || (isVerification && !planner.getSpans().hasSpanOfEarlierRelease());
+        this.ignoresOldPlan = families.restoresOutdatedMailbox()
+                || (isVerification && !planner.getSpans().hasSpanOfEarlierRelease());
     }
 
     /** Returns the diff without its change records. */
@@ -46,9 +48,15 @@ final class LayoutDiffBuilder {
         Set<String> liveFolders = layout.getFolders();
         addRecords(liveFolders, computeFolders(liveFolders), FOLDER_CHANGE_KIND_CREATED, FOLDER_CHANGE_KIND_REMOVED);
         // The stored subscriptions cost a scan.
-        if (ignoresOldPlan || layout.isDeleted() != newPlan.isDeleted() || !oldPlan.getSubscriptions().equals(newPlan.getSubscriptions())) {
+        if (ignoresOldPlan
+                || layout.isDeleted() != newPlan.isDeleted()
+                || !oldPlan.getSubscriptions().equals(newPlan.getSubscriptions())) {
             Set<String> subscriptions = new HashSet<>(live.getSubscriptions());
-            addRecords(subscriptions, computeSubscriptions(subscriptions), FOLDER_CHANGE_KIND_SUBSCRIBED, FOLDER_CHANGE_KIND_UNSUBSCRIBED);
+            addRecords(
+                    subscriptions,
+                    computeSubscriptions(subscriptions),
+                    FOLDER_CHANGE_KIND_SUBSCRIBED,
+                    FOLDER_CHANGE_KIND_UNSUBSCRIBED);
         }
         if (!newPlan.isDeleted()) {
             addDiscards();
@@ -102,7 +110,8 @@ final class LayoutDiffBuilder {
         }
         emailIds.sort(null);
         for (long emailId : emailIds) {
-            boolean wasDiscarded = ignoresOldPlan ? live.isDiscarded(new EmailId(emailId)) : oldPlan.isDiscarded(emailId);
+            boolean wasDiscarded =
+                    ignoresOldPlan ? live.isDiscarded(new EmailId(emailId)) : oldPlan.isDiscarded(emailId);
             if (newPlan.isDiscarded(emailId) && !wasDiscarded) {
                 diff.addDiscardedEmails(emailId);
             } else if (!newPlan.isDiscarded(emailId) && wasDiscarded) {
@@ -112,7 +121,8 @@ final class LayoutDiffBuilder {
     }
 
     /** A mailbox that returns gets all of {@code repaired}, and loses the rest of what it has {@code stored}. */
-    private void addRecords(Set<String> stored, Set<String> repaired, FolderChangeKind addition, FolderChangeKind removal) {
+    private void addRecords(
+            Set<String> stored, Set<String> repaired, FolderChangeKind addition, FolderChangeKind removal) {
         Set<String> after = newPlan.isDeleted() ? Set.of() : repaired;
         addDifference(after, layout.isDeleted() ? Set.of() : stored, addition);
         addDifference(layout.isDeleted() && newPlan.isDeleted() ? Set.of() : stored, after, removal);
@@ -120,7 +130,11 @@ final class LayoutDiffBuilder {
 
     private void addDifference(Set<String> names, Set<String> excludedNames, FolderChangeKind kind) {
         if (!excludedNames.containsAll(names)) {
-            names.stream().filter(name -> !excludedNames.contains(name)).sorted().forEach(name -> diff.addFolders(FolderRecord.newBuilder().setName(name).setKind(kind)));
+            names.stream()
+                    .filter(name -> !excludedNames.contains(name))
+                    .sorted()
+                    .forEach(name -> diff.addFolders(
+                            FolderRecord.newBuilder().setName(name).setKind(kind)));
         }
     }
 }

@@ -1,20 +1,21 @@
 package org.mailrewind.replay.mailbox;
 
-import org.mailrewind.model.DeliveredMessage;
-import org.mailrewind.replay.family.Families;
-import org.mailrewind.model.proto.HistoryRecord;
-import java.util.List;
-import org.mailrewind.replay.LiveMailboxView;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.model.MessageId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.replay.plan.Planner;
+import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.replay.ReplaySource;
 import org.mailrewind.replay.UnchangedEmail;
-import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.family.Families;
+import org.mailrewind.replay.plan.Planner;
+
 /**
  * Computes what an undo changes in one mailbox.
  *
@@ -40,7 +41,12 @@ public final class MailboxReplay {
      * @param layoutIndex the mailbox's entries from {@link HistoryRecords#toLayoutIndexEntry}
      *     after the plan's start position, in order, from the same view as {@code live}
      */
-    public MailboxReplay(ReplayPlan plan, RepairFilter oldFilter, RepairFilter newFilter, LiveMailboxView live, List<HistoryRecord> layoutIndex) {
+    public MailboxReplay(
+            ReplayPlan plan,
+            RepairFilter oldFilter,
+            RepairFilter newFilter,
+            LiveMailboxView live,
+            List<HistoryRecord> layoutIndex) {
         this.plan = plan;
         this.planner = new Planner(plan, oldFilter, newFilter, live, layoutIndex);
         this.families = new Families(plan, planner, newFilter);
@@ -78,7 +84,9 @@ public final class MailboxReplay {
 
     /** Returns the whole difference between the timelines. */
     public MailboxDiff computeDiff(ReplaySource live) {
-        return computeChanges(listChangedIds()).toBuilder().mergeFrom(computeLayoutDiff(live)).build();
+        return computeChanges(listChangedIds()).toBuilder()
+                .mergeFrom(computeLayoutDiff(live))
+                .build();
     }
 
     /**
@@ -100,7 +108,9 @@ public final class MailboxReplay {
         if (emailIdsByMessage == null || !isComplete) {
             return null;
         }
-        emailIdsByMessage.long2LongEntrySet().forEach(entry -> diffBuilder.addMessage(entry.getLongKey(), entry.getLongValue()));
+        emailIdsByMessage
+                .long2LongEntrySet()
+                .forEach(entry -> diffBuilder.addMessage(entry.getLongKey(), entry.getLongValue()));
         return emailIdsByMessage.keySet().toLongArray();
     }
 

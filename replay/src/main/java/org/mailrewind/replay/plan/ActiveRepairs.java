@@ -1,12 +1,13 @@
 package org.mailrewind.replay.plan;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.Repair;
+
 /** The repairs in force in one plan of one mailbox: those that reached it and are not reverted. */
 final class ActiveRepairs {
     /** @param cutoverPosition the mailbox's Cutover for the repair, or {@link Long#MAX_VALUE} for the open one */
@@ -36,7 +37,8 @@ final class ActiveRepairs {
     long findCancellingUndo(RecordOutline outline) {
         for (int index = 0; index < inForce.size(); index++) {
             BoundedRepair bounded = inForce.get(index);
-            if (outline.getPosition() < bounded.cutoverPosition() && bounded.repair().cancelsVerb(outline)) {
+            if (outline.getPosition() < bounded.cutoverPosition()
+                    && bounded.repair().cancelsVerb(outline)) {
                 return bounded.repair().undo();
             }
         }
@@ -47,7 +49,9 @@ final class ActiveRepairs {
     long findFilteringUndo(long position, long endUndo) {
         for (int index = 0; index < inForce.size(); index++) {
             BoundedRepair bounded = inForce.get(index);
-            if (bounded.repair().undo() < endUndo && position < bounded.cutoverPosition() && bounded.repair().filtersDelivery(position)) {
+            if (bounded.repair().undo() < endUndo
+                    && position < bounded.cutoverPosition()
+                    && bounded.repair().filtersDelivery(position)) {
                 return bounded.repair().undo();
             }
         }
@@ -58,7 +62,9 @@ final class ActiveRepairs {
     long findRescanningUndo(long position, long endUndo) {
         for (int index = 0; index < inForce.size(); index++) {
             Repair repair = inForce.get(index).repair();
-            if (repair.rescanRange() != null && repair.undo() < endUndo && repair.rescanRange().contains(position)) {
+            if (repair.rescanRange() != null
+                    && repair.undo() < endUndo
+                    && repair.rescanRange().contains(position)) {
                 return repair.undo();
             }
         }

@@ -1,7 +1,8 @@
 package org.mailrewind.replay.plan;
 
-import org.mailrewind.model.NoChangeReason;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.NoChangeReason;
+
 /**
  * A delivery whose recorded verdict the open repair changes, or cannot evaluate.
  *
@@ -9,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param newFolder the same in the new plan
  * @param failure why the repair could not evaluate the delivery, or null
  */
-public record ChangedDelivery(String oldFolder, String newFolder, @Nullable NoChangeReason failure) {}
+public record ChangedDelivery(
+        String oldFolder, String newFolder, @Nullable NoChangeReason failure) {}

@@ -1,14 +1,14 @@
 package org.mailrewind.replay.plan;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.mailrewind.model.proto.RenameFolder;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /** Rule 2: the emails and folders on which the two plans differ, each with the first position to replay (rule 3). */
 public final class Differences {
@@ -55,15 +55,19 @@ public final class Differences {
     }
 
     void addRename(RenameFolder rename, long position) {
-        renamesByFolder.computeIfAbsent(rename.getSource(), _ -> new ArrayList<>()).add(new Rename(position, rename.getDestination()));
-        renamesByFolder.computeIfAbsent(rename.getDestination(), _ -> new ArrayList<>()).add(new Rename(position, rename.getSource()));
+        renamesByFolder
+                .computeIfAbsent(rename.getSource(), _ -> new ArrayList<>())
+                .add(new Rename(position, rename.getDestination()));
+        renamesByFolder
+                .computeIfAbsent(rename.getDestination(), _ -> new ArrayList<>())
+                .add(new Rename(position, rename.getSource()));
     }
 
     boolean hasFolders() {
-return !startsByFolder.isEmpty();
-}
+        return !startsByFolder.isEmpty();
+    }
 
-int getEmailCount() {
+    int getEmailCount() {
         return startsByEmail.size();
     }
 
@@ -73,13 +77,16 @@ int getEmailCount() {
         }
         Map<String, Long> result = new HashMap<>();
         // An earlier start follows more renames, so a folder's first visit gives its result.
-        for (Map.Entry<String, Long> entry : starts.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+        for (Map.Entry<String, Long> entry :
+                starts.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
             long start = entry.getValue();
             Deque<String> pending = new ArrayDeque<>(List.of(entry.getKey()));
             while (!pending.isEmpty()) {
                 String name = pending.remove();
                 if (result.putIfAbsent(name, start) == null) {
-                    renamesByFolder.getOrDefault(name, List.of()).stream().filter(rename -> rename.position() >= start).forEach(rename -> pending.add(rename.otherName()));
+                    renamesByFolder.getOrDefault(name, List.of()).stream()
+                            .filter(rename -> rename.position() >= start)
+                            .forEach(rename -> pending.add(rename.otherName()));
                 }
             }
         }

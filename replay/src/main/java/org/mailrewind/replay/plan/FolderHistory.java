@@ -1,13 +1,14 @@
 package org.mailrewind.replay.plan;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.HashSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+
 /** The folders of one plan, after each planned position. */
 public final class FolderHistory {
     private final Set<String> names;
@@ -47,7 +48,9 @@ public final class FolderHistory {
 
     void setExistence(String name, boolean exists, long position) {
         if (exists ? names.add(name) : names.remove(name)) {
-            changePositionsByName.computeIfAbsent(name, _ -> new LongArrayList(1)).add(position);
+            changePositionsByName
+                    .computeIfAbsent(name, _ -> new LongArrayList(1))
+                    .add(position);
             changeListener.accept(name);
         }
     }

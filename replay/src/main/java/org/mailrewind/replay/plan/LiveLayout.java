@@ -1,20 +1,21 @@
 package org.mailrewind.replay.plan;
 
 import java.util.Collections;
-import org.mailrewind.model.proto.DeleteFolder;
-import org.mailrewind.model.Guard;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.model.proto.LayoutEvent;
-import org.mailrewind.replay.LayoutEvents;
 import java.util.List;
-import org.mailrewind.replay.LiveMailboxView;
 import java.util.Map;
-import org.mailrewind.model.Message;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.DeleteFolder;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.LayoutEvent;
+import org.mailrewind.replay.LayoutEvents;
+import org.mailrewind.replay.LiveMailboxView;
+
 /** The live folders, subscriptions and existence of a mailbox, as far as the history has been planned. */
 public final class LiveLayout {
     private record Deletion(long position, String name) {}
@@ -41,7 +42,10 @@ public final class LiveLayout {
         for (LayoutEvent event : record.getLayoutEventsList()) {
             applyEvent(event);
             switch (event.getKind()) {
-                case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> renamesByDestination.computeIfAbsent(event.getNewName(), _ -> new TreeMap<>()).put(record.getPosition(), event.getName());
+                case LAYOUT_EVENT_KIND_FOLDER_RENAMED ->
+                    renamesByDestination
+                            .computeIfAbsent(event.getNewName(), _ -> new TreeMap<>())
+                            .put(record.getPosition(), event.getName());
                 case LAYOUT_EVENT_KIND_SUBSCRIBED -> initialSubscriptions.putIfAbsent(event.getName(), false);
                 case LAYOUT_EVENT_KIND_UNSUBSCRIBED -> initialSubscriptions.putIfAbsent(event.getName(), true);
                 default -> {}
@@ -54,7 +58,7 @@ public final class LiveLayout {
     }
 
     /** The caller must not change the result. */
-public Set<String> getFolders() {
+    public Set<String> getFolders() {
         return folders;
     }
 
@@ -62,15 +66,15 @@ public Set<String> getFolders() {
         return isDeleted;
     }
 
-/** Returns the names whose subscription has changed live. No plan can differ from the live mailbox in any other. */
-public Set<String> getResubscribedNames() {
-return initialSubscriptions.keySet();
-}
+    /** Returns the names whose subscription has changed live. No plan can differ from the live mailbox in any other. */
+    public Set<String> getResubscribedNames() {
+        return initialSubscriptions.keySet();
+    }
 
-/** Returns whether one of {@link #getResubscribedNames} was subscribed at the replay's start. */
-public boolean wasSubscribed(String name) {
-return initialSubscriptions.getOrDefault(name, false);
-}
+    /** Returns whether one of {@link #getResubscribedNames} was subscribed at the replay's start. */
+    public boolean wasSubscribed(String name) {
+        return initialSubscriptions.getOrDefault(name, false);
+    }
 
     /** Returns the home of {@code guard}, or its last name if the planned history has deleted it. */
     public String findHomeName(Guard guard) {
@@ -89,13 +93,17 @@ return initialSubscriptions.getOrDefault(name, false);
             return result.withGuard(guard.withHome(rewindName(guard.home(), startPosition, endPosition)));
         }
         Deletion deletion = deletionsByFolderId.get(guard.deletedHomeId());
-        return deletion == null || deletion.position() < startPosition ? result : result.withGuard(guard.withHome(rewindName(deletion.name(), startPosition, deletion.position())));
+        return deletion == null || deletion.position() < startPosition
+                ? result
+                : result.withGuard(guard.withHome(rewindName(deletion.name(), startPosition, deletion.position())));
     }
 
     private String rewindName(String name, long startPosition, long endPosition) {
         Map.Entry<Long, String> current = Map.entry(endPosition, name);
         while (true) {
-            Map.Entry<Long, String> rename = renamesByDestination.getOrDefault(current.getValue(), Collections.emptyNavigableMap()).lowerEntry(current.getKey());
+            Map.Entry<Long, String> rename = renamesByDestination
+                    .getOrDefault(current.getValue(), Collections.emptyNavigableMap())
+                    .lowerEntry(current.getKey());
             if (rename == null || rename.getKey() < startPosition) {
                 return current.getValue();
             }

@@ -1,18 +1,19 @@
 package org.mailrewind.replay.plan;
 
-import java.util.function.Consumer;
-import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.model.FolderNames;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.RenameFolder;
-import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.model.proto.Subscribe;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.RepairFilter;
+
 /** Rule 1: what one set of repairs makes of a mailbox's folders, subscriptions, existence and deliveries. */
 public final class Plan {
     final ActiveRepairs repairs;
@@ -30,7 +31,13 @@ public final class Plan {
     private boolean isDeleted;
     private boolean hasHadOtherFolders;
 
-    Plan(ActiveRepairs repairs, RepairFilter filter, LiveLayout live, Spans spans, long startPosition, Consumer<String> folderListener) {
+    Plan(
+            ActiveRepairs repairs,
+            RepairFilter filter,
+            LiveLayout live,
+            Spans spans,
+            long startPosition,
+            Consumer<String> folderListener) {
         this.repairs = repairs;
         this.filter = filter;
         this.spans = spans;
@@ -64,7 +71,8 @@ public final class Plan {
     }
 
     /** Returns the delivery's verdict, or null for a repeat that is no delivery in this plan. */
-    @Nullable Verdict planDelivery(DeliveryOutline delivery) {
+    @Nullable
+    Verdict planDelivery(DeliveryOutline delivery) {
         long position = delivery.getPosition();
         if (delivery.isRepeat() && !isRepeatDelivered(delivery)) {
             if (!delivery.isDuplicate()) {
@@ -82,7 +90,8 @@ public final class Plan {
         }
         for (int index = 0; index < verdict.getTargetsCount(); index++) {
             if (verdict.getTargets(index).getCreate()) {
-                folders.setExistence(FolderNames.normalize(verdict.getTargets(index).getFolder()), true, position);
+                folders.setExistence(
+                        FolderNames.normalize(verdict.getTargets(index).getFolder()), true, position);
             }
         }
         return verdict;
@@ -122,12 +131,13 @@ public final class Plan {
     }
 
     boolean hasHadOtherFolders() {
-return hasHadOtherFolders;
-}
+        return hasHadOtherFolders;
+    }
 
-private boolean isRepeatDelivered(DeliveryOutline repeat) {
+    private boolean isRepeatDelivered(DeliveryOutline repeat) {
         long emailId = repeat.getEmailId().value();
-        return emailId > startPosition || discardCandidateIds.contains(emailId) ? isDiscarded(emailId) : !repeat.isDuplicate();
+        boolean isPlanned = emailId > startPosition || discardCandidateIds.contains(emailId);
+        return isPlanned ? isDiscarded(emailId) : !repeat.isDuplicate();
     }
 
     private void setDiscarded(long emailId, boolean isDiscarded) {

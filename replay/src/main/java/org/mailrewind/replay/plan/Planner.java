@@ -1,25 +1,25 @@
 package org.mailrewind.replay.plan;
 
-import java.util.ArrayList;
-import org.mailrewind.model.proto.Cutover;
-import org.mailrewind.model.Deliveries;
-import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.model.Flags;
-import java.util.HashMap;
-import org.mailrewind.model.proto.HistoryRecord;
-import java.util.List;
-import org.mailrewind.replay.LiveMailboxView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
+import org.mailrewind.model.Deliveries.Placement;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.Cutover;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.LiveMailboxView;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.ReplayPlan;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
 
 /** Computes a mailbox's plans without and with the open repair, record by record, and collects their {@link Differences}. */
@@ -35,7 +35,8 @@ public final class Planner {
      * @param isAffected whether the two plans give it other folders or flags
      * @param change null unless the open repair changes the recorded verdict
      */
-    public record PlannedDelivery(boolean isAffected, @Nullable ChangedDelivery change) {}
+    public record PlannedDelivery(
+            boolean isAffected, @Nullable ChangedDelivery change) {}
 
     private final long openUndo;
     private final Spans spans;
@@ -57,15 +58,29 @@ public final class Planner {
     private long verdictBytes;
     private boolean hasCutoverWhileDeleted;
 
-    public Planner(ReplayPlan plan, RepairFilter oldFilter, RepairFilter newFilter, LiveMailboxView view, List<HistoryRecord> layoutIndex) {
+    public Planner(
+            ReplayPlan plan,
+            RepairFilter oldFilter,
+            RepairFilter newFilter,
+            LiveMailboxView view,
+            List<HistoryRecord> layoutIndex) {
         openUndo = plan.getOpenRepair().undo();
         spans = new Spans(plan, layoutIndex);
         live = new LiveLayout(view, layoutIndex);
         differences = new Differences(spans);
         List<BoundedRepair> repairs = new ArrayList<>(spans.listRepairs());
-        oldPlan = plan.isVerification() ? null : new Plan(new ActiveRepairs(repairs), oldFilter, live, spans, plan.getStartPosition(), changedFolders::add);
+        oldPlan = plan.isVerification()
+                ? null
+                : new Plan(
+                        new ActiveRepairs(repairs),
+                        oldFilter,
+                        live,
+                        spans,
+                        plan.getStartPosition(),
+                        changedFolders::add);
         repairs.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
-        newPlan = new Plan(new ActiveRepairs(repairs), newFilter, live, spans, plan.getStartPosition(), changedFolders::add);
+        newPlan = new Plan(
+                new ActiveRepairs(repairs), newFilter, live, spans, plan.getStartPosition(), changedFolders::add);
     }
 
     /** Plans the next record, a Deliver. Returns null for the great majority, whose email needs no replay. */
@@ -73,14 +88,21 @@ public final class Planner {
         Verdict recorded = delivery.isDuplicate() ? NO_TARGETS : delivery.getVerdict();
         Verdict selected = newPlan.planDelivery(delivery);
         Verdict newVerdict = Objects.requireNonNullElse(selected, NO_TARGETS);
-        Verdict oldVerdict = oldPlan == null ? newVerdict : Objects.requireNonNullElse(oldPlan.planDelivery(delivery), NO_TARGETS);
+        Verdict oldVerdict =
+                oldPlan == null ? newVerdict : Objects.requireNonNullElse(oldPlan.planDelivery(delivery), NO_TARGETS);
         finishRecord(outline);
         boolean isRecorded = newVerdict.equals(recorded);
         if (!isRecorded) {
             verdictsByPosition.put(outline.getPosition(), internVerdict(newVerdict));
         }
-        boolean isAffected = oldPlan != null && (!newVerdict.equals(oldVerdict) || differences.hasFolders()) && !haveSamePlacements(resolvePlacements(newVerdict, newPlan), resolvePlacements(oldVerdict, oldPlan));
-        ChangedDelivery change = selected != null && newPlan.verdicts.wasSelectedBy(openUndo) && (!isRecorded || newPlan.hasHadOtherFolders() || newPlan.verdicts.getFailure() != null) ? describeChange(recorded, newVerdict) : null;
+        boolean isAffected = oldPlan != null
+                && (!newVerdict.equals(oldVerdict) || differences.hasFolders())
+                && !haveSamePlacements(resolvePlacements(newVerdict, newPlan), resolvePlacements(oldVerdict, oldPlan));
+        ChangedDelivery change = selected != null
+                        && newPlan.verdicts.wasSelectedBy(openUndo)
+                        && (!isRecorded || newPlan.hasHadOtherFolders() || newPlan.verdicts.getFailure() != null)
+                ? describeChange(recorded, newVerdict)
+                : null;
         return isAffected || change != null ? new PlannedDelivery(isAffected, change) : null;
     }
 
@@ -96,7 +118,8 @@ public final class Planner {
         } else if (outline.getAction() == Verb.ActionCase.CUTOVER) {
             Cutover cutover = outline.parseRecord().getVerb().getCutover();
             hasCutoverWhileDeleted |= cutover.getDiff().getDeleted();
-            if (oldPlan != null && oldPlan.repairs.isReverted(cutover.getUndo()) != newPlan.repairs.isReverted(cutover.getUndo())) {
+            if (oldPlan != null
+                    && oldPlan.repairs.isReverted(cutover.getUndo()) != newPlan.repairs.isReverted(cutover.getUndo())) {
                 outline.visitEmailIds(emailId -> differences.addEmail(emailId, position));
             }
         }
@@ -106,8 +129,10 @@ public final class Planner {
     /** Returns where the new plan files the email of the planned {@code delivery}. */
     public List<Placement> findPlacements(DeliveryOutline delivery) {
         long position = delivery.getPosition();
-        Verdict verdict = verdictsByPosition.getOrDefault(position, delivery.isDuplicate() ? NO_TARGETS : delivery.getVerdict());
-        return Deliveries.resolvePlacements(verdict, name -> newPlan.getFolders().hasFolderAfter(name, position));
+        Verdict verdict =
+                verdictsByPosition.getOrDefault(position, delivery.isDuplicate() ? NO_TARGETS : delivery.getVerdict());
+        return Deliveries.resolvePlacements(
+                verdict, name -> newPlan.getFolders().hasFolderAfter(name, position));
     }
 
     /** Returns the highest undo that cancels the verb in the new plan, or zero. */
@@ -141,17 +166,23 @@ public final class Planner {
     }
 
     public long estimateSizeBytes() {
-        return verdictBytes + ENTRY_SIZE_BYTES * ((long) verdictsByPosition.size() + differences.getEmailCount() + 2L * newPlan.getDiscardCandidateIds().size());
+        return verdictBytes
+                + ENTRY_SIZE_BYTES
+                        * ((long) verdictsByPosition.size()
+                                + differences.getEmailCount()
+                                + 2L * newPlan.getDiscardCandidateIds().size());
     }
 
     private void addDifferingVerb(RecordOutline outline) {
         long position = outline.getPosition();
         Verb verb = outline.parseRecord().getVerb();
         outline.visitEmailIds(emailId -> differences.addEmail(emailId, position));
-        if (verb.hasRenameFolder() || (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial())) {
+        if (verb.hasRenameFolder()
+                || (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial())) {
             differences.addFolder(outline.readActionFolder(), position);
         } else if (verb.hasConfirmSeen() && spans.precedesCutover(position)) {
-            // It changes only a family that differs from the live one. Outside all spans, such a family is affected anyway.
+            // It changes only a family that differs from the live one. Outside all spans, such a family is affected
+            // anyway.
             differences.addCoveredFolder(outline.readActionFolder(), position);
         }
     }
@@ -165,7 +196,8 @@ public final class Planner {
             String name = changedFolders.removeLast();
             newPlan.compareFolder(name, live.getFolders().contains(name));
             getOldPlan().compareFolder(name, live.getFolders().contains(name));
-            if (getOldPlan().getFolders().hasFolder(name) != newPlan.getFolders().hasFolder(name)) {
+            if (getOldPlan().getFolders().hasFolder(name)
+                    != newPlan.getFolders().hasFolder(name)) {
                 differences.addFolder(name, outline.getPosition());
             }
         }
@@ -175,13 +207,20 @@ public final class Planner {
     private @Nullable ChangedDelivery describeChange(Verdict recorded, Verdict verdict) {
         List<Placement> livePlacements = Deliveries.resolvePlacements(recorded, live.getFolders()::contains);
         List<Placement> placements = resolvePlacements(verdict, newPlan);
-        ChangedDelivery change = new ChangedDelivery(getFirstFolder(livePlacements), getFirstFolder(placements), newPlan.verdicts.getFailure());
-        return change.failure() == null && change.oldFolder().equals(change.newFolder()) && haveSamePlacements(livePlacements, placements) && getFirstTarget(recorded).equals(getFirstTarget(verdict)) ? null : change;
+        ChangedDelivery change = new ChangedDelivery(
+                getFirstFolder(livePlacements), getFirstFolder(placements), newPlan.verdicts.getFailure());
+        return change.failure() == null
+                        && change.oldFolder().equals(change.newFolder())
+                        && haveSamePlacements(livePlacements, placements)
+                        && getFirstTarget(recorded).equals(getFirstTarget(verdict))
+                ? null
+                : change;
     }
 
     private Verdict internVerdict(Verdict verdict) {
         return distinctVerdicts.computeIfAbsent(verdict, _ -> {
-            verdictBytes += VERDICT_OVERHEAD_BYTES + (long) HEAP_BYTES_PER_SERIALIZED_BYTE * verdict.getSerializedSize();
+            verdictBytes +=
+                    VERDICT_OVERHEAD_BYTES + (long) HEAP_BYTES_PER_SERIALIZED_BYTE * verdict.getSerializedSize();
             return verdict;
         });
     }
@@ -193,7 +232,8 @@ public final class Planner {
     private static boolean haveSamePlacements(List<Placement> first, List<Placement> second) {
         for (Placement placement : first) {
             int index = Deliveries.findIndex(second, placement.folder());
-            if (index < 0 || !Flags.areEqual(placement.flags(), second.get(index).flags())) {
+            if (index < 0
+                    || !Flags.areEqual(placement.flags(), second.get(index).flags())) {
                 return false;
             }
         }

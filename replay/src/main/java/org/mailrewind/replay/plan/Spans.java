@@ -1,12 +1,12 @@
 package org.mailrewind.replay.plan;
 
 import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.HistoryRecord;
-import java.util.List;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
-import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
 
 /** The undos that have cut one mailbox over within the replayed history, and their spans. */
@@ -35,7 +35,9 @@ public final class Spans {
                 break;
             }
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
-            boolean isOfEarlierRelease = !RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion()).isAtLeast(RulesVersion.V4);
+            boolean isOfEarlierRelease = !RulesVersion.fromStoredNumber(
+                            cutover.getDiff().getRulesVersion())
+                    .isAtLeast(RulesVersion.V4);
             repairs.add(new BoundedRepair(repair, entry.getPosition()));
             spans.add(new Span(plan.findSpanStart(repair) + 1, entry.getPosition(), isOfEarlierRelease));
             if (!isOfEarlierRelease) {
@@ -59,7 +61,8 @@ public final class Spans {
     }
 
     public boolean isInSpanOfEarlierRelease(long position) {
-        return !spans.isEmpty() && spans.stream().anyMatch(span -> span.isOfEarlierRelease() && span.contains(position));
+        return !spans.isEmpty()
+                && spans.stream().anyMatch(span -> span.isOfEarlierRelease() && span.contains(position));
     }
 
     public boolean hasSpanOfEarlierRelease() {

@@ -1,19 +1,22 @@
 package org.mailrewind.replay.plan;
 
-import org.mailrewind.model.Deliveries;
-import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.NoChangeReason;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.mailrewind.replay.RepairFilter;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.Target;
-import org.mailrewind.replay.UnfilterableEmailException;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.replay.UnfilterableEmailException;
+
 /** Rule 1: chooses and runs the filter that decides each delivery in one plan. */
 final class VerdictSelector {
-    private static final Verdict KEEP = Verdict.newBuilder().addTargets(Target.newBuilder().setFolder(FolderNames.INBOX)).build();
+    private static final Verdict KEEP = Verdict.newBuilder()
+            .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
+            .build();
 
     private final ActiveRepairs repairs;
     private final RepairFilter filter;
@@ -50,7 +53,9 @@ final class VerdictSelector {
             rescanUndo = repairs.findRescanningUndo(position, Long.MAX_VALUE);
             failure = NoChangeReason.HEADER_TOO_LARGE;
         }
-        return folders.getFolderCount() < FolderNames.FILTER_FOLDER_LIMIT || verdict.equals(delivery.getVerdict()) ? verdict : Deliveries.limitFolderCreation(verdict, folders.getFolderCount(), folderExists);
+        return folders.getFolderCount() < FolderNames.FILTER_FOLDER_LIMIT || verdict.equals(delivery.getVerdict())
+                ? verdict
+                : Deliveries.limitFolderCreation(verdict, folders.getFolderCount(), folderExists);
     }
 
     /** Returns whether the filter or the rescan of {@code undo} was used for the last delivery. */
@@ -59,7 +64,8 @@ final class VerdictSelector {
     }
 
     /** Returns why the repairs could not evaluate the last delivery, or null. */
-    @Nullable NoChangeReason getFailure() {
+    @Nullable
+    NoChangeReason getFailure() {
         return failure;
     }
 
@@ -80,7 +86,9 @@ final class VerdictSelector {
         if (repairs.findRescanningUndo(delivery.getPosition(), Long.MAX_VALUE) != 0) {
             return filter.evaluateRecorded(delivery, folderExists);
         }
-        return mayHaveOtherInputs || filter.hasDiscardedOriginal() ? filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, repairs::isReverted) : delivery.getVerdict();
+        return mayHaveOtherInputs || filter.hasDiscardedOriginal()
+                ? filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, repairs::isReverted)
+                : delivery.getVerdict();
     }
 
     /**
@@ -89,13 +97,16 @@ final class VerdictSelector {
      */
     private Verdict findEarlierVerdict(DeliveryOutline delivery, long endUndo) {
         long position = delivery.getPosition();
-        long omittedUndo = Math.max(repairs.findFilteringUndo(position, endUndo), repairs.findRescanningUndo(position, endUndo));
+        long omittedUndo =
+                Math.max(repairs.findFilteringUndo(position, endUndo), repairs.findRescanningUndo(position, endUndo));
         if (omittedUndo == 0) {
             return delivery.getVerdict();
         }
         Verdict verdict;
         try {
-            verdict = Objects.requireNonNullElse(evaluateRepairs(delivery, repairs.findFilteringUndo(position, omittedUndo), omittedUndo), delivery.getVerdict());
+            verdict = Objects.requireNonNullElse(
+                    evaluateRepairs(delivery, repairs.findFilteringUndo(position, omittedUndo), omittedUndo),
+                    delivery.getVerdict());
         } catch (UnfilterableEmailException _) {
             verdict = findEarlierVerdict(delivery, omittedUndo);
         }

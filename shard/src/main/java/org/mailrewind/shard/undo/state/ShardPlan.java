@@ -34,23 +34,26 @@ public final class ShardPlan {
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
 
-    private ShardPlan(ShardReader reader, List<ResolvedRepair> committed, ResolvedRepair open, boolean usesShortcuts) {
+    private ShardPlan(
+            ShardReader reader,
+            List<ResolvedRepair> committed,
+            ResolvedRepair open,
+            boolean usesShortcuts,
+            boolean isVerification) {
         this.usesShortcuts = usesShortcuts;
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
-        replayPlan = new ReplayPlan(
-                committed.stream().map(ShardPlan::toRepair).toList(),
-                toRepair(open),
-                RulesVersion.fromStoredNumber(open.getRulesVersion()));
+        replayPlan =
+                new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), isVerification);
     }
 
     public static ShardPlan create(ShardReader reader, UndoState state) {
         List<ResolvedRepair> committed = UndoRows.listCommitted(reader);
         ResolvedRepair repair = state.getRepair();
         if (state.getStep() != UndoStep.UNDO_STEP_VERIFY) {
-            return new ShardPlan(reader, committed, repair, true);
+            return new ShardPlan(reader, committed, repair, true, false);
         }
         // An empty repair changes nothing, so any difference that it finds is a fault.
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
@@ -59,7 +62,7 @@ public final class ShardPlan {
                 .setRulesVersion(
                         RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber())
                 .build();
-        return new ShardPlan(reader, committed, emptyRepair, false);
+        return new ShardPlan(reader, committed, emptyRepair, false, true);
     }
 
     /** Returns the plan of an open undo, or the one that a committed undo had. */
@@ -75,7 +78,8 @@ public final class ShardPlan {
                         .filter(earlier -> earlier.getUndo() < repair.getUndo())
                         .toList(),
                 repair,
-                usesShortcuts);
+                usesShortcuts,
+                false);
     }
 
     public ReplayPlan getReplayPlan() {
@@ -131,17 +135,19 @@ public final class ShardPlan {
                                 .readsMailbox());
     }
 
-    /** Returns whether the repair of {@code undo} has rules version 3 or a later one. Zero stands for no repair. */
-    public boolean hasVersion3(long undo) {
-        return undo != 0 && getRepair(undo).getRulesVersion() >= RulesVersion.V3.getStoredNumber();
+    /** Returns whether the logged totals may have the fields that releases before 0.3.0 do not know. */
+    public boolean hasVersion3Totals() {
+        return getRulesVersion(getUndo()).isAtLeast(RulesVersion.V3);
     }
 
     /** Returns the version with which the repair of {@code undo} runs filters. It never changes, so neither do its verdicts. */
     public DecodingVersion getDecodingVersion(long undo) {
-        return hasVersion3(undo) ? DecodingVersion.RELEASE_0_3 : DecodingVersion.RELEASE_0_2;
+        return getRulesVersion(undo).isAtLeast(RulesVersion.V3)
+                ? DecodingVersion.RELEASE_0_3
+                : DecodingVersion.RELEASE_0_2;
     }
 
-    /** Returns the version with which a repair of rules version 3 runs a delivery's recorded filter again. */
+    /** Returns the version with which a repair runs a delivery's recorded filter again. */
     public DecodingVersion getRecordedDecodingVersion(DeliveryOutline delivery) {
         return delivery.getPosition() > lastPositionBelowLevel3
                 ? DecodingVersion.RELEASE_0_3
@@ -158,6 +164,10 @@ public final class ShardPlan {
                 Math.min(
                         repair.getRescanEndPosition(),
                         repair.hasUntilPosition() ? repair.getUntilPosition() : Long.MAX_VALUE));
+    }
+
+    private RulesVersion getRulesVersion(long undo) {
+        return RulesVersion.fromStoredNumber(getRepair(undo).getRulesVersion());
     }
 
     private ResolvedRepair getRepair(long undo) {

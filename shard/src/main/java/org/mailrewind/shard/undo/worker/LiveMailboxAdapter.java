@@ -1,15 +1,73 @@
 package org.mailrewind.shard.undo.worker;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
-import org.mailrewind.replay.LiveMailboxView;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.ReplaySource;
+import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 
-/** Shows a stored mailbox to the replay module, which knows nothing of the store. {@code onMessage} runs for each visited message. */
-record LiveMailboxAdapter(StoredMailbox mailbox, Runnable onMessage) implements LiveMailboxView {
+/** Shows a stored mailbox to the replay module, which knows nothing of the store. One thread uses an instance. */
+final class LiveMailboxAdapter implements ReplaySource {
+    /** The work of reading one row, in bytes of history. */
+    private static final int ROW_WORK_BYTES = 450;
+
+    private final StoredMailbox mailbox;
+    private final boolean usesSegments;
+    private final IntConsumer workListener;
+    private final Consumer<RecordOutline> recordListener;
+    private @Nullable ReplayReader reader;
+
     LiveMailboxAdapter(StoredMailbox mailbox) {
-        this(mailbox, () -> {});
+        this(mailbox, false, _ -> {}, _ -> {});
+    }
+
+    /**
+     * @param workListener gets the size of each read in bytes, and can throw to cancel the replay
+     * @param recordListener gets each record before the replay does
+     */
+    LiveMailboxAdapter(
+            StoredMailbox mailbox,
+            boolean usesSegments,
+            IntConsumer workListener,
+            Consumer<RecordOutline> recordListener) {
+        this.mailbox = mailbox;
+        this.usesSegments = usesSegments;
+        this.workListener = workListener;
+        this.recordListener = recordListener;
+    }
+
+    StoredMailbox getMailbox() {
+        return mailbox;
+    }
+
+    /** Returns the reader of the running {@link #visitRecords}. */
+    ReplayReader getReader() {
+        return Objects.requireNonNull(reader);
+    }
+
+    @Override
+    public void visitRecords(long position, Consumer<RecordOutline> visitor) {
+        RecordOutline outline = new RecordOutline();
+        try (ReplayReader opened = new ReplayReader(mailbox, usesSegments)) {
+            reader = opened;
+            opened.visitRecords(position, (bytes, start, end) -> {
+                workListener.accept(end - start);
+                recordListener.accept(outline.read(bytes, start, end));
+                visitor.accept(outline);
+            });
+        } finally {
+            reader = null;
+        }
     }
 
     @Override
@@ -29,6 +87,48 @@ record LiveMailboxAdapter(StoredMailbox mailbox, Runnable onMessage) implements 
 
     @Override
     public void forEachMessage(String folder, Consumer<Message> visitor) {
-        mailbox.forEachMessage(folder, visitor.andThen(_ -> onMessage.run()));
+        mailbox.forEachMessage(folder, visitor.andThen(_ -> workListener.accept(ROW_WORK_BYTES)));
+    }
+
+    @Override
+    public List<Message> listMessages(Set<EmailId> emailIds) {
+        return mailbox.findMessagesOfEmails(emailIds);
+    }
+
+    @Override
+    public List<Message> listGuardedMessages(long familyId) {
+        return mailbox.listFamilyMessageIds(familyId).stream()
+                .map(id -> Objects.requireNonNull(mailbox.getMessage(id)))
+                .toList();
+    }
+
+    @Override
+    public boolean mayHaveGuards() {
+        return mailbox.getLastCutover() != 0;
+    }
+
+    @Override
+    public boolean isDiscarded(EmailId id) {
+        return mailbox.isDiscarded(id);
+    }
+
+    @Override
+    public @Nullable ContentKey findContentKey(EmailId id) {
+        workListener.accept(ROW_WORK_BYTES);
+        StoredEmail email = mailbox.getEmails().find(id);
+        return email == null
+                ? null
+                : new ContentKey(email.messageIdHash(), email.sizeBytes() - email.headerSizeBytes());
+    }
+
+    @Override
+    public List<EmailId> listLiveEmails(long messageIdHash) {
+        return mailbox.getEmails().listEmailIds(messageIdHash);
+    }
+
+    @Override
+    public ByteString computeContentDigest(EmailId id) {
+        workListener.accept(mailbox.getEmails().get(id).sizeBytes());
+        return mailbox.getEmails().computeContentDigest(id);
     }
 }

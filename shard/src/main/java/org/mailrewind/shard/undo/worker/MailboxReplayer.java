@@ -1,8 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -13,8 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
@@ -23,29 +19,22 @@ import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.ClientAddresses;
-import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.replay.DeliveryOutline;
-import org.mailrewind.replay.MailboxReplay;
 import org.mailrewind.replay.RecordOutline;
-import org.mailrewind.replay.RepairFilter;
-import org.mailrewind.replay.RescanFilter;
 import org.mailrewind.replay.UnchangedEmail;
-import org.mailrewind.shard.machine.TrackedIds;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 
 /**
- * Feeds one mailbox's stored history to its {@link MailboxReplay}, and evaluates the repair filters on its stored emails.
+ * Runs the {@link MailboxReplay} of one stored mailbox, and accounts for its work, its memory and its totals.
  *
  * <p>It holds no view between calls, so it can wait in the cache for the commit and then replay only the newer verbs.
  * One thread uses it at a time. Discard it after an exception.
@@ -56,8 +45,6 @@ public final class MailboxReplayer {
     /** Includes the 130 bytes that a cutover needs per change. */
     private static final int TRACKED_MESSAGE_SIZE_BYTES = 450;
 
-    private static final int MARK_SIZE_BYTES = 64;
-    private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
     private static final int FOLDER_OVERHEAD_BYTES = 400;
     private static final int MEMORY_PER_LAYOUT_BYTE = 8;
     private static final int CHANGES_PER_PAGE = 256;
@@ -69,14 +56,11 @@ public final class MailboxReplayer {
     private final MailboxId id;
     private final Address address;
     private final MailboxReplay replay;
-    private final Long2ObjectMap<TrackedIds> trackedIdsByUndo = new Long2ObjectOpenHashMap<>(1);
-    private final RepairedIds repairedIds;
+    private final PlanFilter oldFilter;
+    private final PlanFilter newFilter;
     private final boolean hasCutoverInWindow;
-    private final VerdictTally verdicts = new VerdictTally();
-    private final Set<String> matchedClients = new TreeSet<>();
 
-    /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
-    private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(4);
+    private final Set<String> matchedClients = new TreeSet<>();
 
     /**
      * The emails that earlier cutovers in the window changed. Their recorded verdicts no longer tell whether they will
@@ -88,14 +72,12 @@ public final class MailboxReplayer {
     private long readBytes;
     private long checkedBytes;
     private long verbCount;
+    private long countedPosition;
     private int maxChangeBytes;
     private long version;
 
     /** The last result of {@link #computeTotals}, until another verb is replayed. Serialized, it takes less memory. */
     private @Nullable ByteString serializedTotals;
-
-    // Set only during catchUp.
-    private @Nullable RepairEvaluator evaluator;
 
     public MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
         if (plan.getReplayPlan().getOpenRepair().rescanRange() != null) {
@@ -105,11 +87,12 @@ public final class MailboxReplayer {
         this.id = mailbox.getId();
         this.address = address;
         List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
-        this.repairedIds = new RepairedIds(plan.getStartPosition());
+        this.oldFilter = new PlanFilter(plan);
+        this.newFilter = new PlanFilter(plan);
         this.hasCutoverInWindow =
                 layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
         this.replay = new MailboxReplay(
-                plan.getReplayPlan(), new EmailAccess(), new LiveMailboxAdapter(mailbox), layoutEntries);
+                plan.getReplayPlan(), oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
         for (HistoryRecord entry : layoutEntries) {
             variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
                     + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();
@@ -147,38 +130,37 @@ public final class MailboxReplayer {
         }
         serializedTotals = null;
         long previousVerbCount = verbCount;
-        RecordOutline outline = new RecordOutline();
-        try (ReplayReader reader = new ReplayReader(mailbox, plan.usesShortcuts())) {
-            evaluator = new RepairEvaluator(plan, mailbox, reader, repairedIds, trackedIdsByUndo);
-            replay.setRescanFilter(this::evaluateRescanned);
-            checkedBytes = readBytes;
-            reader.visitRecords(replay.getLastPosition(), (bytes, start, end) -> {
-                verbCount++;
-                countWork(end - start, isCancelled);
-                recordCancelledClient(outline.read(bytes, start, end));
-                replay.accept(outline);
-            });
-            replay.trackDivergentFolders(
-                    new LiveMailboxAdapter(mailbox, () -> countWork(TRACKED_MESSAGE_SIZE_BYTES, isCancelled)));
+        LiveMailboxAdapter live = new LiveMailboxAdapter(
+                mailbox, plan.usesShortcuts(), sizeBytes -> countWork(sizeBytes, isCancelled), this::countRecord);
+        oldFilter.beginCatchUp(live, LongSets.EMPTY_SET);
+        newFilter.beginCatchUp(live, previouslyChangedEmailIds);
+        checkedBytes = readBytes;
+        try {
+            replay.catchUp(live);
         } finally {
-            evaluator = null;
-            replay.setRescanFilter(RescanFilter.NONE);
+            oldFilter.endCatchUp();
+            newFilter.endCatchUp();
             previouslyChangedEmailIds = LongSets.EMPTY_SET;
         }
         return verbCount - previousVerbCount;
     }
 
-    private void recordCancelledClient(RecordOutline outline) {
+    /** The replay can read a record several times. */
+    private void countRecord(RecordOutline outline) {
+        if (outline.getPosition() <= countedPosition) {
+            return;
+        }
+        countedPosition = outline.getPosition();
+        verbCount++;
         ByteString client = plan.getReplayPlan().getOpenRepair().findCancelledClient(outline);
-        // The totals are logged, and earlier releases do not know this field.
-        if (client != null && plan.hasVersion3(plan.getUndo())) {
+        if (client != null && plan.hasVersion3Totals()) {
             matchedClients.add(ClientAddresses.format(client));
         }
     }
 
     private void countWork(int sizeBytes, BooleanSupplier isCancelled) {
         readBytes += sizeBytes;
-        long workBytes = readBytes + Objects.requireNonNull(evaluator).getSearchedBytes();
+        long workBytes = readBytes + oldFilter.getSearchedBytes() + newFilter.getSearchedBytes();
         if (workBytes - checkedBytes > BYTES_PER_CANCELLATION_CHECK) {
             checkedBytes = workBytes;
             if (isCancelled.getAsBoolean()) {
@@ -194,8 +176,8 @@ public final class MailboxReplayer {
 
     /** See {@link RepairedIds#listCorrections}. An earlier cutover's corrections may belong to a reverted repair. */
     List<TrackedId> listTrackedIdCorrections(StoredMailbox mailbox) {
-        return plan.hasVersion3(plan.getUndo()) && (hasCutoverInWindow || !repairedIds.isEmpty())
-                ? repairedIds.listCorrections(mailbox, plan.getUndo())
+        return hasCutoverInWindow || !newFilter.repairedIds.isEmpty()
+                ? newFilter.repairedIds.listCorrections(mailbox, plan.getUndo())
                 : List.of();
     }
 
@@ -206,7 +188,7 @@ public final class MailboxReplayer {
     /** Returns this mailbox's share of the report. {@code mailbox} must be that of the last {@link #catchUp}. */
     public UndoTotals computeTotals(StoredMailbox mailbox) {
         ChangeTally changes = new ChangeTally();
-        long[] ids = replay.listChangedIds(new LiveMailboxAdapter(mailbox));
+        long[] ids = replay.listChangedIds();
         maxChangeBytes = 0;
         for (int start = 0; start < ids.length; start += CHANGES_PER_PAGE) {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
@@ -260,7 +242,7 @@ public final class MailboxReplayer {
     /** Returns null unless a repair has changed the email's verdict. */
     @Nullable
     EmailDescription findDescription(EmailId emailId) {
-        return descriptions.get(emailId.value());
+        return newFilter.findDescription(emailId);
     }
 
     /** Returns this mailbox's share of the report, given the tally of its diff. */
@@ -268,7 +250,7 @@ public final class MailboxReplayer {
         UndoTotals.Builder totals =
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         totals.addAllMatchedClients(matchedClients);
-        verdicts.addTo(totals, plan.hasVersion3(plan.getUndo()));
+        newFilter.verdicts.addTo(totals, plan.hasVersion3Totals());
         changes.addTo(totals);
         UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
         if (totals.getChanges() + folderChangeCount > 0) {
@@ -282,100 +264,17 @@ public final class MailboxReplayer {
     }
 
     public long estimateSizeBytes() {
-        long trackedIdBytes = repairedIds.estimateSizeBytes();
-        for (TrackedIds ids : trackedIdsByUndo.values()) {
-            trackedIdBytes += ids.estimateSizeBytes();
-        }
         return BASE_SIZE_BYTES
-                + trackedIdBytes
+                + oldFilter.estimateSizeBytes()
+                + newFilter.estimateSizeBytes()
                 + variableSizeBytes
                 + (serializedTotals == null ? 0 : serializedTotals.size())
-                + (long) TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
-                + (long) MARK_SIZE_BYTES * replay.getUntrackedMarkCount()
-                + replay.getKeywordBytes();
+                + TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
+                + replay.estimateOtherBytes();
     }
 
     public static String readSubject(StoredMailbox mailbox, EmailId emailId) {
         return Objects.requireNonNullElse(
                 HeaderBlock.of(mailbox.getEmails().readHeader(emailId)).findText("Subject"), "");
-    }
-
-    private @Nullable Verdict evaluateRescanned(
-            long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
-        Verdict verdict =
-                Objects.requireNonNull(evaluator).evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
-        if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
-            verdicts.add(delivery.getVerdict(), verdict, folderExists);
-        }
-        return verdict;
-    }
-
-    private final class EmailAccess implements RepairFilter {
-        @Override
-        public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-            if (plan.isSuperseded(undo, delivery)) {
-                return plan.hasVersion3(undo) ? evaluateRecorded(delivery, folderExists) : delivery.getVerdict();
-            }
-            Verdict verdict = Objects.requireNonNull(evaluator).evaluateFilter(undo, delivery, folderExists);
-            if (undo == plan.getUndo()) {
-                verdicts.add(delivery.getVerdict(), verdict, folderExists);
-                if (!verdict.equals(delivery.getVerdict())
-                        || previouslyChangedEmailIds.contains(delivery.getPosition())) {
-                    keepDescription(delivery);
-                }
-            }
-            return verdict;
-        }
-
-        @Override
-        public Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
-            return Objects.requireNonNull(evaluator).evaluateRecorded(delivery, folderExists);
-        }
-
-        @Override
-        public Verdict evaluateIfInputsDiffer(
-                DeliveryOutline delivery,
-                Predicate<String> folderExists,
-                Predicate<String> liveFolderExists,
-                LongPredicate isReverted) {
-            return Objects.requireNonNull(evaluator)
-                    .evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, isReverted);
-        }
-
-        @Override
-        public Verdict evaluateReplaced(
-                long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
-            return Objects.requireNonNull(evaluator).evaluateReplaced(undo, delivery, folderExists, isDiscarded);
-        }
-
-        @Override
-        public boolean hasDiscardedOriginal() {
-            return repairedIds.hasDiscarded();
-        }
-
-        @Override
-        public void recordDiscard(DeliveryOutline delivery) {
-            repairedIds.markDiscarded(delivery);
-        }
-
-        @Override
-        public void ignoreRepeat(DeliveryOutline delivery) {
-            Objects.requireNonNull(evaluator).removeLiveIds(delivery, RepairedIds.PERMANENT);
-        }
-
-        @Override
-        public @Nullable DeliveredMessage describeMessage(DeliveryOutline delivery) {
-            return Objects.requireNonNull(evaluator).describeMessage(delivery);
-        }
-
-        private void keepDescription(DeliveryOutline delivery) {
-            if (!delivery.isRepeat()) {
-                EmailDescription description = Objects.requireNonNull(evaluator).describeEmail(delivery);
-                descriptions.put(delivery.getPosition(), description);
-                int characterCount = description.getSubject().length()
-                        + description.getSender().length();
-                variableSizeBytes += DESCRIPTION_OVERHEAD_BYTES + (long) Character.BYTES * characterCount;
-            }
-        }
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.mailrewind.shard.filter.ReplayFilter;
 import org.mailrewind.shard.filter.ReplayFilter.Program;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.RepeatHeaders;
-import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.RescanRows;
@@ -56,35 +54,25 @@ final class RepairEvaluator {
 
     private final ShardPlan plan;
     private final StoredMailbox mailbox;
-    private final ReplayReader reader;
+    private final LiveMailboxAdapter live;
     private final RepairedIds repairedIds;
-
-    /** Each repair of rules version 1 or 2 has its own. */
-    private final Long2ObjectMap<TrackedIds> trackedIdsByUndo;
 
     private final LongFunction<String> readFilterSource;
     private long searchedBytes;
 
-    RepairEvaluator(
-            ShardPlan plan,
-            StoredMailbox mailbox,
-            ReplayReader reader,
-            RepairedIds repairedIds,
-            Long2ObjectMap<TrackedIds> trackedIdsByUndo) {
-        this.repairedIds = repairedIds;
+    RepairEvaluator(ShardPlan plan, LiveMailboxAdapter live, RepairedIds repairedIds) {
         this.plan = plan;
-        this.mailbox = mailbox;
-        this.reader = reader;
-        this.trackedIdsByUndo = trackedIdsByUndo;
-        readFilterSource = reader::readFilterSource;
+        this.live = live;
+        this.mailbox = live.getMailbox();
+        this.repairedIds = repairedIds;
+        readFilterSource = mailbox.getShard()::getFilterSource;
     }
 
     /** Returns the verdict of the filter of {@code undo}. */
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
         ReplayFilter filter = plan.getFilter(undo);
         DecodingVersion version = plan.getDecodingVersion(undo);
-        Program detector = plan.hasVersion3(undo)
-                        && plan.trustsRecordedVerdict(delivery)
+        Program detector = plan.trustsRecordedVerdict(delivery)
                         && !hasLargeHeader(version, delivery)
                         && hasAllFolders(delivery.getVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
@@ -97,30 +85,10 @@ final class RepairEvaluator {
             return delivery.getVerdict();
         }
         Program program = filter.getProgram();
-        if (plan.hasVersion3(undo)) {
-            DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-            return adoptVerdict(
-                    runProgram(program, version, delivery, folderExists, duplicates), undo, delivery, duplicates);
-        }
-        DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
-        Verdict verdict = runProgram(program, version, delivery, folderExists, duplicates);
-        replaceIds(delivery, duplicates, undo);
-        return verdict;
-    }
 
-    /** Implements {@link RepairFilter#evaluateReplaced}. */
-    Verdict evaluateReplaced(long undo, DeliveryOutline delivery, Predicate<String> folderExists, boolean isDiscarded) {
-        if (plan.isSuperseded(undo, delivery)) {
-            return delivery.getVerdict();
-        }
-        DuplicateTests duplicates = startVersion2Delivery(getVersion2Ids(undo), delivery);
-        Verdict verdict = runProgram(
-                plan.getFilter(undo).getProgram(), plan.getDecodingVersion(undo), delivery, folderExists, duplicates);
-        if (isDiscarded && verdict.getTargetsCount() > 0) {
-            // That filter would go on discarding the duplicates of an email that this timeline lacks.
-            duplicates.getTrackedHashes().clear();
-        }
-        return verdict;
+        DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+        return adoptVerdict(
+                runProgram(program, version, delivery, folderExists, duplicates), undo, delivery, duplicates);
     }
 
     /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
@@ -181,7 +149,7 @@ final class RepairEvaluator {
                 && DuplicateTests.isDuplicate(live.timeMs(), test.getWindowStartMs());
     }
 
-    /** Implements {@link RescanFilter}. It takes no shortcut, because the recorded verdict saw other header fields. */
+    /** Implements {@link RepairFilter#evaluateRescanned}. It takes no shortcut, because the recorded verdict saw other header fields. */
     @Nullable
     Verdict evaluateRescanned(
             long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
@@ -195,29 +163,22 @@ final class RepairEvaluator {
                 ? plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion())
                 : plan.getFilter(filterUndo).getProgram().script();
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
-        ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());
-        DecodingVersion version = usesRecordedFilter && plan.hasVersion3(Math.max(rescanUndo, filterUndo))
-                ? plan.getRecordedDecodingVersion(delivery)
-                : plan.getDecodingVersion(usesRecordedFilter ? rescanUndo : filterUndo);
+        ByteBuffer header = live.getReader().readHeader(emailId, delivery.isRepeat());
+        DecodingVersion version =
+                usesRecordedFilter ? plan.getRecordedDecodingVersion(delivery) : plan.getDecodingVersion(filterUndo);
         Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluateEdited(
                 script.withVersion(version),
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 getOwnHeader(delivery, header),
                 fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
-                reader.openEmail(emailId, header),
+                live.getReader().openEmail(emailId, header),
                 folderExists,
                 duplicates,
                 () -> rejectLargeHeader(delivery));
-        if (plan.hasVersion3(Math.max(rescanUndo, filterUndo))) {
-            DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-            return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
-        }
-        DuplicateTests duplicates =
-                startVersion2Delivery(usesRecordedFilter ? new TrackedIds() : getVersion2Ids(filterUndo), delivery);
-        Verdict verdict = runScript.apply(duplicates);
-        replaceIds(delivery, duplicates, Math.max(rescanUndo, filterUndo));
-        return verdict;
+
+        DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+        return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
     }
 
     /** Returns the delivery's recorded filter version, or null if its verdict cannot depend on the timeline. */
@@ -234,7 +195,8 @@ final class RepairEvaluator {
      */
     private Verdict adoptVerdict(
             Verdict verdict, long filterUndo, DeliveryOutline delivery, DuplicateTests duplicates) {
-        replaceIds(delivery, duplicates, RepairedIds.PERMANENT);
+        removeLiveIds(delivery);
+        repairedIds.addIds(delivery, duplicates.getTrackedHashes());
         // A test of the first delivery's fields is no reason to discard a repeat.
         boolean isUnfoundedDiscard = verdict.getTargetsCount() == 0
                 && delivery.isRepeat()
@@ -251,34 +213,16 @@ final class RepairEvaluator {
         if (filterUndo == 0) {
             return RepeatHeaders.mayTestTransactionFields(
                     plan.getRecordedFilter(mailbox.getShard(), recordedVersion),
-                    reader.readFilterSource(recordedVersion));
+                    readFilterSource.apply(recordedVersion));
         }
         ReplayFilter filter = plan.getFilter(filterUndo);
         return RepeatHeaders.mayTestTransactionFields(filter.getProgram().script(), filter.getSource());
     }
 
-    private void replaceIds(DeliveryOutline delivery, DuplicateTests duplicates, long endUndo) {
-        if (plan.hasVersion3(plan.getUndo())) {
-            removeLiveIds(delivery, endUndo);
-            repairedIds.addIds(delivery, duplicates.getTrackedHashes(), endUndo);
-        }
-    }
-
-    void removeLiveIds(DeliveryOutline delivery, long endUndo) {
+    void removeLiveIds(DeliveryOutline delivery) {
         if (plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
-            repairedIds.removeLiveIds(delivery, endUndo);
+            repairedIds.removeLiveIds(delivery);
         }
-    }
-
-    private TrackedIds getVersion2Ids(long undo) {
-        return trackedIdsByUndo.computeIfAbsent(undo, _ -> new TrackedIds());
-    }
-
-    /** Up to rules version 2, a repeat has the position and the time of its email's first delivery. */
-    private DuplicateTests startVersion2Delivery(TrackedIds ids, DeliveryOutline delivery) {
-        EmailId emailId = delivery.getEmailId();
-        long timeMs = delivery.isRepeat() ? mailbox.getEmails().get(emailId).internalDateMs() : delivery.getTimeMs();
-        return ids.startDelivery(mailbox, emailId.value(), timeMs, delivery.getLastUndo());
     }
 
     private static ByteBuffer getOwnHeader(DeliveryOutline delivery, ByteBuffer storedHeader) {
@@ -293,18 +237,18 @@ final class RepairEvaluator {
     /** Describes the email of a delivery that is not a repeat. */
     EmailDescription describeEmail(DeliveryOutline delivery) {
         return EmailDescriptions.describe(
-                HeaderBlock.of(reader.readHeaderFields(delivery.getEmailId(), false, DESCRIBED_FIELDS)),
+                HeaderBlock.of(live.getReader().readHeaderFields(delivery.getEmailId(), false, DESCRIBED_FIELDS)),
                 delivery.getTimeMs());
     }
 
     /** See {@link org.mailrewind.replay.RepairFilter#describeMessage}. */
     @Nullable
     DeliveredMessage describeMessage(DeliveryOutline delivery) {
-        int headerSizeBytes = reader.getHeaderSizeBytes();
+        int headerSizeBytes = live.getReader().getHeaderSizeBytes();
         return headerSizeBytes == 0 || headerSizeBytes >= EmailTable.MAX_STORED_HEADER_BYTES
                 ? null
                 : new DeliveredMessage(
-                        reader.getDeliveredUid(),
+                        live.getReader().getDeliveredUid(),
                         ShownLevel.SHOWN_LEVEL_NONE,
                         delivery.getSizeBytes(),
                         headerSizeBytes,
@@ -313,13 +257,13 @@ final class RepairEvaluator {
 
     private boolean hasLargeHeader(DecodingVersion version, DeliveryOutline delivery) {
         if (!delivery.isRepeat()) {
-            int knownSizeBytes = reader.getHeaderSizeBytes();
+            int knownSizeBytes = live.getReader().getHeaderSizeBytes();
             if (!FilterEvaluator.isLargeHeader(
                     version, knownSizeBytes == 0 ? delivery.getSizeBytes() : knownSizeBytes)) {
                 return false;
             }
         }
-        ByteBuffer header = reader.readHeader(delivery.getEmailId(), delivery.isRepeat());
+        ByteBuffer header = live.getReader().readHeader(delivery.getEmailId(), delivery.isRepeat());
         return FilterEvaluator.isLargeHeader(
                 version, getOwnHeader(delivery, header).remaining());
     }
@@ -343,8 +287,8 @@ final class RepairEvaluator {
         FieldSet fields = program.fields();
         boolean hasLargeHeader = hasLargeHeader(version, delivery);
         ByteBuffer header = fields == null || delivery.isRepeat() || hasLargeHeader
-                ? reader.readHeader(delivery.getEmailId(), delivery.isRepeat())
-                : reader.readHeaderFields(delivery.getEmailId(), delivery.isRepeat(), fields);
+                ? live.getReader().readHeader(delivery.getEmailId(), delivery.isRepeat())
+                : live.getReader().readHeaderFields(delivery.getEmailId(), delivery.isRepeat(), fields);
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         boolean omitsEnvelope = plan.usesShortcuts() && fields != null && !script.readsEnvelope();
         return FilterEvaluator.evaluateEdited(
@@ -353,7 +297,9 @@ final class RepairEvaluator {
                 delivery.getSizeBytes(),
                 getOwnHeader(delivery, header),
                 UnaryOperator.identity(),
-                script.readsBody() || hasLargeHeader ? reader.openEmail(delivery.getEmailId(), header) : NO_BODY,
+                script.readsBody() || hasLargeHeader
+                        ? live.getReader().openEmail(delivery.getEmailId(), header)
+                        : NO_BODY,
                 folderExists,
                 duplicates,
                 () -> rejectLargeHeader(delivery));

@@ -17,12 +17,12 @@ import org.mailrewind.store.notice.EmailDescriptions;
 record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements CutoverSource {
     @Override
     public long[] listChangedIds() {
-        return replayer.getReplay().listChangedIds(new LiveMailboxAdapter(mailbox));
+        return replayer.getReplay().listChangedIds();
     }
 
     @Override
     public long @Nullable [] takeTouchedIds() {
-        return replayer.getReplay().takeTouchedIds(new LiveMailboxAdapter(mailbox));
+        return replayer.getReplay().takeTouchedIds();
     }
 
     @Override

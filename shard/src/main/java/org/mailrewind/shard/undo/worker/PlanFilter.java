@@ -1,0 +1,142 @@
+package org.mailrewind.shard.undo.worker;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.proto.EmailDescription;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.shard.undo.state.ShardPlan;
+
+/** Evaluates the deliveries of one plan of one mailbox. Between catch-ups it keeps what the reports and the cutover need. */
+final class PlanFilter implements RepairFilter {
+    private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
+
+    final RepairedIds repairedIds;
+
+    /** Of the deliveries that the open repair has evaluated. */
+    final VerdictTally verdicts = new VerdictTally();
+
+    private final ShardPlan plan;
+
+    /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
+    private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(0);
+
+    private long descriptionBytes;
+
+    // Set only during a catch-up.
+    private @Nullable RepairEvaluator evaluator;
+    private LongSet previouslyChangedEmailIds = LongSets.EMPTY_SET;
+
+    PlanFilter(ShardPlan plan) {
+        this.plan = plan;
+        this.repairedIds = new RepairedIds(plan.getStartPosition());
+    }
+
+    /** @param changedEmailIds the emails that earlier cutovers changed, whose recorded verdicts no longer tell whether they will change again */
+    void beginCatchUp(LiveMailboxAdapter live, LongSet changedEmailIds) {
+        evaluator = new RepairEvaluator(plan, live, repairedIds);
+        previouslyChangedEmailIds = changedEmailIds;
+    }
+
+    void endCatchUp() {
+        evaluator = null;
+        previouslyChangedEmailIds = LongSets.EMPTY_SET;
+    }
+
+    /** See {@link RepairEvaluator#getSearchedBytes}. */
+    long getSearchedBytes() {
+        return getEvaluator().getSearchedBytes();
+    }
+
+    /** Returns null unless the open repair has changed the email's verdict. */
+    @Nullable
+    EmailDescription findDescription(EmailId emailId) {
+        return descriptions.get(emailId.value());
+    }
+
+    long estimateSizeBytes() {
+        return descriptionBytes + repairedIds.estimateSizeBytes();
+    }
+
+    @Override
+    public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        if (plan.isSuperseded(undo, delivery)) {
+            return evaluateRecorded(delivery, folderExists);
+        }
+        Verdict verdict = getEvaluator().evaluateFilter(undo, delivery, folderExists);
+        if (undo == plan.getUndo()) {
+            verdicts.add(delivery.getVerdict(), verdict, folderExists);
+            if (!delivery.isRepeat()
+                    && (!verdict.equals(delivery.getVerdict())
+                            || previouslyChangedEmailIds.contains(delivery.getPosition()))) {
+                keepDescription(delivery);
+            }
+        }
+        return verdict;
+    }
+
+    @Override
+    public @Nullable Verdict evaluateRescanned(
+            long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
+        Verdict verdict = getEvaluator().evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
+        if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
+            verdicts.add(delivery.getVerdict(), verdict, folderExists);
+        }
+        return verdict;
+    }
+
+    @Override
+    public Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
+        return getEvaluator().evaluateRecorded(delivery, folderExists);
+    }
+
+    @Override
+    public Verdict evaluateIfInputsDiffer(
+            DeliveryOutline delivery,
+            Predicate<String> folderExists,
+            Predicate<String> liveFolderExists,
+            LongPredicate isReverted) {
+        return getEvaluator().evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, isReverted);
+    }
+
+    @Override
+    public boolean hasDiscardedOriginal() {
+        return repairedIds.hasDiscarded();
+    }
+
+    @Override
+    public void recordDiscard(DeliveryOutline delivery) {
+        repairedIds.markDiscarded(delivery);
+    }
+
+    @Override
+    public void ignoreRepeat(DeliveryOutline delivery) {
+        getEvaluator().removeLiveIds(delivery);
+    }
+
+    @Override
+    public @Nullable DeliveredMessage describeMessage(DeliveryOutline delivery) {
+        return getEvaluator().describeMessage(delivery);
+    }
+
+    private void keepDescription(DeliveryOutline delivery) {
+        EmailDescription description = getEvaluator().describeEmail(delivery);
+        descriptions.put(delivery.getPosition(), description);
+        int characterCount =
+                description.getSubject().length() + description.getSender().length();
+        descriptionBytes += DESCRIPTION_OVERHEAD_BYTES + (long) Character.BYTES * characterCount;
+    }
+
+    private RepairEvaluator getEvaluator() {
+        return Objects.requireNonNull(evaluator);
+    }
+}
