@@ -104,7 +104,7 @@ public final class PurgeQuery {
     /** Applies a Purge to a copy of {@code family}. One verb stands for all pages, of which only the last can cause a return. */
     private static HistoryRecord simulatePurge(
             StoredMailbox mailbox, List<StoredMessage> family, Predicate<StoredMessage> isSelected) {
-        InMemoryMailbox copy = new InMemoryMailbox();
+        InMemoryMailbox copy = new InMemoryMailbox(_ -> family.getFirst().emailId());
         Verb.Builder purge = Verb.newBuilder().setPurge(Purge.getDefaultInstance());
         for (StoredMessage member : family) {
             Message message = mailbox.toMessage(member);
