@@ -31,9 +31,7 @@ final class Forwards {
         allForwards.put(retiredUid, forward);
     }
 
-    long getLastUndo() {
-        return lastUndo;
-    }
+    
 
     void recordCutover(long undo) {
         lastUndo = undo;

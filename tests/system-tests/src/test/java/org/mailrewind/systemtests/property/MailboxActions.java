@@ -451,7 +451,7 @@ final class MailboxActions {
                             message.named().key().equals(key) && message.named().isForwarded())
                     .mapToLong(Resolved::forwardingUndo)
                     .findFirst()
-                    .orElse(mailbox.forwards.getLastUndo());
+                    .orElseGet(() -> mailbox.readGuardUndo(key)); if (model.getReturnedMessages().contains(key) && entry.messages().stream().noneMatch(named -> named.key().equals(key) && named.isForwarded())) { mailbox.forwards.remove(key); }
             Placement kept = model.findMessage(key);
             Placement requested =
                     entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())

@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.property;
 
+import org.mailrewind.systemtests.reference.MessageKey;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -18,6 +19,7 @@ import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
@@ -27,7 +29,7 @@ import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.reference.Verb;
 
 /**
- * One mailbox in the store, and its model. The model takes only positions and UIDs from the store, since the
+ * One mailbox in the store, and its model. The model takes only positions, UIDs and a return's undo from the store, since the
  * specification leaves their values open.
  */
 final class MailboxUnderTest {
@@ -113,6 +115,13 @@ final class MailboxUnderTest {
     NoticeRecords readNotice(long emailId) {
         try (ShardView view = shard.openView()) {
             return NoticeRecords.parseNotice(view.findMailbox(id).getEmails().readWhole(new EmailId(emailId)));
+        }
+    }
+
+    /** Returns the undo whose follow-up notice lists the message's returns. */
+    long readGuardUndo(MessageKey key) {
+        try (ShardView view = shard.openView()) {
+            return view.findMailbox(id).findMessage(MessageId.of(key.position(), key.ordinal())).guard().undo();
         }
     }
 

@@ -1,5 +1,10 @@
 package org.mailrewind.systemtests.property;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.mailrewind.systemtests.reference.MessageKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
@@ -47,21 +52,16 @@ record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges
     }
 
     void checkEqualsModel(long expectedUndo, Outcome outcome, String subject) {
-        NoticeRecords expected = of(expectedUndo, outcome.changes().values(), outcome.folderChanges());
-        Set<Long> emailIds = outcome.redeliveredEmails();
-        Checker.RECORDS_EQUAL_MODEL.checkEqual(
-                withoutCompensationFlags(emailIds), expected.withoutCompensationFlags(emailIds), subject);
-    }
-
-    NoticeRecords withoutCompensationFlags(Set<Long> emailIds) {
-        return of(
-                undo,
-                changes.stream()
-                        .map(change -> emailIds.contains(change.getEmailId())
-                                ? new Change(change.from(), change.to(), change.reason(), false)
-                                : change)
-                        .toList(),
-                folderChanges);
+        List<Change> unmatched = new ArrayList<>(changes);
+        Map<MessageKey, Change> expected = new TreeMap<>(outcome.changes());
+        List<MessageKey> missingKeys = new ArrayList<>(expected.keySet());
+        missingKeys.sort(Comparator.comparing(key -> outcome.alternatives().get(key).size()));
+        missingKeys.removeIf(key -> unmatched.remove(expected.get(key)));
+        for (MessageKey key : missingKeys) {
+            unmatched.stream().filter(outcome.alternatives().get(key)::contains).findFirst().ifPresent(change -> expected.put(key, change));
+            unmatched.remove(expected.get(key));
+        }
+        Checker.RECORDS_EQUAL_MODEL.checkEqual(this, of(expectedUndo, expected.values(), outcome.folderChanges()), subject);
     }
 
     /** Keeps only what two observations of a mailbox can confirm. */

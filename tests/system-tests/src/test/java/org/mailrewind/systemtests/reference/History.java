@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.reference;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,6 +43,13 @@ final class History {
 
     Set<MessageKey> getReturnedMessages() {
         return returnedMessages;
+    }
+
+    /** Returns whether {@code entry} changed a live message or the guard of the email's family. */
+    boolean changedFamily(Entry entry, long emailId) {
+        int index = entries.indexOf(entry);
+        long familyId = emails.getFamilyId(emailId);
+        return index > 0 && !Objects.equals(familiesAfterEntries.get(index - 1).get(familyId), familiesAfterEntries.get(index).get(familyId));
     }
 
     /** Makes the families of two emails one, throughout the history. */

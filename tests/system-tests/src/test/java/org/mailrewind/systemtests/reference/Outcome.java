@@ -1,5 +1,7 @@
 package org.mailrewind.systemtests.reference;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -11,45 +13,51 @@ import java.util.function.Predicate;
 /**
  * The records that a cutover must give.
  *
- * @param redeliveredEmails those with a repeat since a client last named a changed message. Whether that message is
- *     still seen depends on the timeline that was live at the repeat.
+ * @param alternatives for a record, the others that the specification also allows in its place
  */
-public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges, Set<Long> redeliveredEmails) {
-    static Outcome compareContents(
-            Contents before,
-            Contents after,
-            Repair repair,
-            List<Entry> entries,
-            Map<MessageKey, FamilyTimeline.Event> events) {
-        List<Entry> cancelled = entries.stream().filter(repair::cancelsVerb).toList();
-        long firstEventPosition = Collections.min(List.of(
-                repair.filter() == null ? Long.MAX_VALUE : repair.getRangeStart() + 1,
-                cancelled.isEmpty() ? Long.MAX_VALUE : cancelled.getFirst().position(),
-                repair.getFirstRevertedPosition()));
-        Outcome outcome = new Outcome(new TreeMap<>(), before.listFolderChanges(after), new TreeSet<>());
+public record Outcome(Map<MessageKey, Change> changes, List<String> folderChanges, Map<MessageKey, Set<Change>> alternatives) {
+    static Outcome compareContents(Contents before, Contents after, Repair repair, History history, Map<MessageKey, FamilyTimeline.Event> events) {
+        Outcome outcome = new Outcome(new TreeMap<>(), before.listFolderChanges(after), new TreeMap<>());
         for (MessageKey key : before.listChangedMessages(after)) {
+            Placement from = before.messages().get(key);
             Placement to = after.messages().get(key);
-            FamilyTimeline.Event event = events.get(key);
-            String reason = "filter";
-            if (to != null && event != null && event.position() >= firstEventPosition) {
-                reason = event.reason();
-            } else if (repair.filter() == null
-                    || cancelled.stream().anyMatch(entry -> entry.namesOrCreatesMessage(key))) {
-                reason = "verb-cancelled";
+            List<Change> records = new ArrayList<>();
+            for (String reason : listReasons(key, (to == null ? from : to).emailId(), to == null ? null : events.get(key), repair, history)) {
+                listCompensationValues(key, history.getEntries()).forEach(value -> records.add(new Change(from, to, reason, value)));
             }
-            long seenPosition =
-                    findLastPosition(entries, entry -> entry.client() != null && entry.namesOrCreatesMessage(key));
-            outcome.changes.put(key, new Change(before.messages().get(key), to, reason, seenPosition != 0));
-            if (seenPosition != 0
-                    && findLastPosition(entries, entry -> entry.getEmailId() == key.position()) > seenPosition) {
-                outcome.redeliveredEmails.add(key.position());
-            }
+            outcome.changes.put(key, records.removeFirst());
+            outcome.alternatives.put(key, Set.copyOf(records));
         }
         return outcome;
     }
 
     public boolean needsNotice() {
         return !changes.isEmpty() || !folderChanges.isEmpty();
+    }
+
+    /** The server sees no event before its family's start, which can follow an earlier cutover. */
+    private static List<String> listReasons(MessageKey key, long emailId, FamilyTimeline.@Nullable Event event, Repair repair, History history) {
+        List<Entry> cancelled = history.getEntries().stream().filter(repair::cancelsVerb).toList();
+        long firstEventPosition = Collections.min(List.of(
+                repair.filter() == null ? Long.MAX_VALUE : repair.getRangeStart() + 1,
+                cancelled.isEmpty() ? Long.MAX_VALUE : cancelled.getFirst().position(),
+                repair.getFirstRevertedPosition()));
+        List<String> reasons = new ArrayList<>();
+        if (event != null && event.position() >= firstEventPosition) {
+            reasons.add(event.reason());
+            if (event.position() > findLastPosition(history.getEntries(), entry -> entry.verb() instanceof Verb.Cutover)) { return reasons; }
+        }
+        boolean isCancelled = repair.filter() == null || cancelled.stream().anyMatch(entry -> entry.namesOrCreatesMessage(key));
+        if (!isCancelled) { reasons.add("filter"); }
+        if (isCancelled || cancelled.stream().anyMatch(entry -> history.changedFamily(entry, emailId))) { reasons.add("verb-cancelled"); }
+        return reasons;
+    }
+
+    /** Whether a message is still seen after a repeat depends on the timeline that was live then. */
+    private static List<Boolean> listCompensationValues(MessageKey key, List<Entry> entries) {
+        long seenPosition = findLastPosition(entries, entry -> entry.client() != null && entry.namesOrCreatesMessage(key));
+        boolean hasLaterRepeat = findLastPosition(entries, entry -> entry.getEmailId() == key.position()) > seenPosition;
+        return seenPosition != 0 && hasLaterRepeat ? List.of(true, false) : List.of(seenPosition != 0);
     }
 
     private static long findLastPosition(List<Entry> entries, Predicate<Entry> condition) {

@@ -164,7 +164,7 @@ public final class ReferenceMailbox {
         MessageKey previousKey = followUpNotices.get(undo);
         Placement previous = previousKey == null ? null : findMessage(previousKey);
         MessageKey key = new MessageKey(
-                logOperatorVerb(0, new Verb.FollowUp(previousKey), List.of()).position(), 0);
+                logOperatorVerb(0, new Verb.FollowUp(previous == null ? null : previousKey), List.of()).position(), 0);
         followUpNotices.put(undo, key);
         Set<String> userFlags = new TreeSet<>(previous == null ? Set.of() : previous.flags());
         userFlags.removeAll(Set.of(Placement.SEEN, Placement.DELETED, Placement.NOTICE));
@@ -238,7 +238,7 @@ public final class ReferenceMailbox {
         boolean endsDeleted = repaired.plan().isMailboxDeleted;
         Contents after = endsDeleted ? Contents.DELETED : collectContents(repaired.plan(), repaired.families());
         Contents before = isDeleted() && !endsDeleted ? storedContents.subtract(after) : getContents();
-        return Outcome.compareContents(before, after, repair, getHistory(), repaired.events());
+        return Outcome.compareContents(before, after, repair, history, repaired.events());
     }
 
     private static Contents collectContents(Plan plan, Map<Long, Family> families) {
