@@ -26,6 +26,11 @@ public final class InMemoryMailbox implements MailboxState {
     private boolean deleted;
     private long lastUndo;
 
+    /** Creates a mailbox with only the permanent folders, in which each email is a family. */
+    public InMemoryMailbox() {
+        this(UnaryOperator.identity());
+    }
+
     /**
      * Creates a mailbox with only the permanent folders.
      *

@@ -1,7 +1,6 @@
 package org.mailrewind.replay;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.mailrewind.model.InMemoryMailbox;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
@@ -22,7 +21,7 @@ public final class MailboxTimelines {
     }
 
     private static InMemoryMailbox copyMailbox(LiveMailboxView live) {
-        InMemoryMailbox copy = new InMemoryMailbox(UnaryOperator.identity());
+        InMemoryMailbox copy = new InMemoryMailbox();
         for (String folder : live.getFolderNames()) {
             if (!copy.hasFolder(folder)) {
                 copy.createFolder(folder);

@@ -17,11 +17,11 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
-import org.mailrewind.model.UndoRules;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
@@ -237,7 +237,7 @@ public final class FilterEvaluator {
     public static String predictFirstFolder(Verdict verdict, Predicate<String> folderExists) {
         return verdict.getTargetsCount() == 0
                 ? ""
-                : UndoRules.resolveFolder(verdict.getTargets(0), verdict, folderExists);
+                : Deliveries.resolveFolder(verdict.getTargets(0), verdict, folderExists);
     }
 
     /** Returns the first folder into which a recorded delivery filed, or the empty string for discard. */

@@ -17,7 +17,7 @@ import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.model.UndoRules;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.legacy.InteractionFlags;
 import org.mailrewind.model.legacy.PendingReturns;
 import org.mailrewind.model.proto.FlagOperation;
@@ -135,7 +135,7 @@ public final class ReturnFolders {
     private static boolean isFlagOrMoveDeletion(Verb.Builder verb) {
         return verb.hasMove()
                 ? DisposalFolders.contains(verb.getMove().getDestination(), RulesVersion.V3)
-                : verb.hasSetFlags() && UndoRules.addsAny(verb.getSetFlags(), Flags.DELETED);
+                : verb.hasSetFlags() && Verbs.addsAny(verb.getSetFlags(), Flags.DELETED);
     }
 
     private @Nullable PendingReturn findPendingReturn(MessageId id) {
