@@ -105,7 +105,7 @@ public final class OverlayRows implements Rows {
         return overlayKey;
     }
 
-    /** @param value null for a deletion */
+    /** Encodes the value of an overlay row. A null {@code value} is a deletion. */
     public static byte[] toOverlayValue(byte @Nullable [] value) {
         return value == null
                 ? Keys.EMPTY_VALUE

@@ -62,7 +62,7 @@ public record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
         putPiece(MESSAGE, pageIndex, page.toByteArray(), position);
     }
 
-    /** @param events has only layout events */
+    /** Stores the folder changes of a stage. {@code events} has only layout events. */
     public void putLayout(MailboxDiff layoutDiff, HistoryRecord events, long position) {
         putPieces(LAYOUT_DIFF, layoutDiff.toByteArray(), position);
         putPieces(LAYOUT_EVENTS, events.toByteArray(), position);

@@ -18,7 +18,7 @@ public interface ShardAccess {
 
     int getShard();
 
-    /** Leadership can begin before {@link #start} returns, so a worker may wait here for a moment. */
+    /** Leadership can begin while the group is starting, so a worker may wait here for a moment. */
     RaftGroup<Entry, List<Object>> getGroup();
 
     boolean isLeading();

@@ -24,7 +24,7 @@ public final class WorkerPool implements Executor, AutoCloseable {
         this.maxQueuedTaskCount = maxQueuedTaskCount;
     }
 
-    /** @throws RaftException with OVERLOADED if a new request must not start */
+    /** Throws a {@link RaftException} with OVERLOADED if a new request must not start. */
     public void checkCapacity() {
         int count = taskCount;
         if (count > maxQueuedTaskCount) {

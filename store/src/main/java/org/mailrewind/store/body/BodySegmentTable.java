@@ -18,7 +18,7 @@ public final class BodySegmentTable {
     /** With a segment number and an offset, the key of an {@link Owner}. */
     private static final byte OWNER_TAG = 'h';
 
-    public static final byte[] HEAD_KEY = {SEGMENT_TAG};
+    private static final byte[] HEAD_KEY = {SEGMENT_TAG};
 
     // These two bound the time for which one compaction step occupies the apply thread. They are part of the log
     // format.
@@ -91,6 +91,10 @@ public final class BodySegmentTable {
     }
 
     private BodySegmentTable() {}
+
+    public static byte[] getHeadKey() {
+        return HEAD_KEY.clone();
+    }
 
     public static boolean containsKey(Family family, byte[] key) {
         return family == Family.META && (key[0] == SEGMENT_TAG || key[0] == OWNER_TAG);

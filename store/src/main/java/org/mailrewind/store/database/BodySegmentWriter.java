@@ -155,7 +155,7 @@ public final class BodySegmentWriter {
     }
 
     private void putHead(Head head) {
-        rows.putRow(Family.META, BodySegmentTable.HEAD_KEY, head.encode());
+        rows.putRow(Family.META, BodySegmentTable.getHeadKey(), head.encode());
     }
 
     long getUncommittedBytes() {
