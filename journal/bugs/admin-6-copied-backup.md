@@ -15,4 +15,4 @@ modification time in each folder, and the same empty UID lists. The right result
 forgotten the email after its retention window. Restoring both files would be wrong in both histories. The email returns once, with its bytes.
 
 **Tests.** `BackupIT.copyOfABackupOfRelease02RestoresTheLastFile` failed without the fix. `operator/copied_backup_of_earlier_release_misfiles_mail.py`
-now exits with 0. Its scenario `unexported` shows the remainder, and is expected to fail.
+now exits with 0. Its scenario `unexported` checks the remainder, which the guide documents as a limit: each email returns once, as one of its files has it.

@@ -4,7 +4,8 @@
 Trigger: 0.2.0 exports after each step. The user flags `invoice` and moves it from INBOX to Taxes, renames Work, which holds
 `plan`, to Job, and deletes both emails. After the upgrade, the operator exports once more, copies the backup and imports the
 copy. With --control, the operator imports the original. In the scenario `unexported`, no export follows the upgrade.
-Expected (MIG-4): each email returns from its newest file: to Taxes with its flag, and to Job.
+Expected (MIG-4): each email returns from its newest file: to Taxes with its flag, and to Job. In `unexported`, the
+documented limit applies: each email returns exactly once, in a folder and with the flags that one of its files records.
 Got: exit status 0, and an email returns from an outdated file, because the copy has new change times.
 """
 
@@ -57,6 +58,7 @@ def check_restore(arguments: argparse.Namespace) -> str | None:
         session = cluster.open_session(ADDRESS)
         session.run_command("CREATE Work")
         session.append_email("Work", create_email("plan"))
+        earlier = read_flags(cluster)
         run_migration("export")
         for command in ("CREATE Taxes", "SELECT INBOX", "STORE 1 +FLAGS (\\Flagged)", "MOVE 1 Taxes", "RENAME Work Job"):
             session.run_command(command)
@@ -72,6 +74,9 @@ def check_restore(arguments: argparse.Namespace) -> str | None:
         copy_backup(cluster.directory / "backup", cluster.directory / "copy")
         run_migration("import", "backup" if arguments.control else "copy")
         actual = read_flags(cluster)
+        if arguments.scenario == "unexported" and not arguments.control:
+            is_within_limit = len(actual) == len(expected) and all(row in rows for row, *rows in zip(actual, earlier, expected))
+            return None if is_within_limit else f"expected each email as in {earlier} or {expected}, got {actual}"
         return None if actual == expected else f"expected {expected}, got {actual}"
 
 

@@ -26,9 +26,11 @@ import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.Importer;
+import org.mailrewind.cli.migration.Importer.ExportedUids;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
 import org.mailrewind.cli.migration.MboxReader;
+import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
@@ -270,7 +272,8 @@ final class MailboxCommands extends BaseCommand {
             @Option(
                             names = "--maildir",
                             paramLabel = "DIRECTORY",
-                            description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.")
+                            description =
+                                    "A Maildir with its subfolders, or one of its folders. Dovecot's UIDs and keywords are kept.")
                     @Nullable
                     Path maildir,
             @Option(
@@ -280,24 +283,45 @@ final class MailboxCommands extends BaseCommand {
                                     "An mbox file. Its dates without a zone are in the zone of $TZ or of this machine.")
                     @Nullable
                     Path mbox,
-            @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.")
+            @Option(
+                            names = "--folder",
+                            paramLabel = "NAME",
+                            description =
+                                    "The destination of the mbox file or the top Maildir folder. Default: INBOX, or that folder's own name.")
                     @Nullable
-                    String folder)
+                    String folder,
+            @Option(
+                            names = "--keep-uids",
+                            description =
+                                    "Keep the UIDs of an export, so that clients download nothing again. Safe only for the mailbox's first restore since that export.")
+                    boolean keepsUids,
+            @Option(
+                            names = "--mail-only",
+                            description =
+                                    "Do not list the Maildir's filter scripts and ACLs, which are never imported.")
+                    boolean isMailOnly)
             throws IOException, InterruptedException {
         List<SourceFolder> folders;
-        if (maildir != null && mbox == null && folder == null) {
-            folders = MaildirReader.readFolders(maildir);
+        if (maildir != null && mbox == null) {
+            folders = folder == null ? MaildirReader.readFolders(maildir) : MaildirReader.readFolders(maildir, folder);
         } else if (mbox != null && maildir == null) {
             folders = List.of(MboxReader.readFolder(
                     requireFile(mbox), Objects.requireNonNullElse(folder, "INBOX"), ZoneId.systemDefault()));
         } else {
-            throw createUsageError("give either --maildir DIRECTORY, or --mbox FILE with an optional --folder");
+            throw createUsageError("give either --maildir DIRECTORY or --mbox FILE");
         }
+        Map<Path, String> omittedSettings =
+                maildir == null || isMailOnly ? Map.of() : SettingFiles.describeFiles(maildir);
         getClient().waitForUpgrade("import");
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
-            result = new Importer(getClient(), address, progress).importFolders(folders);
+            result = new Importer(getClient(), address, keepsUids ? ExportedUids.KEEP : ExportedUids.RENEW, progress)
+                    .importFolders(folders);
         }
+        omittedSettings.forEach((file, effect) -> result.withArrayProperty("failures")
+                .addObject()
+                .put("source", file.toString())
+                .put("error", effect + "; --mail-only accepts that"));
         printResult(
                 result,
                 _ -> formatFields(result, "folders", "imported", "existing", "warnings")

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,7 @@ import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.cli.output.Text;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.model.FolderNames;
 
 /**
@@ -38,15 +39,21 @@ public final class Importer {
     private static final Set<String> SOURCE_ERROR_CODES = Set.of("invalid_argument", "too_large", CONFLICT_CODE);
 
     /** More UIDs than a folder uses between its export and the loss of its cluster, with the skips of three recoveries. */
-    private static final long MIN_SKIPPED_UID_COUNT = 1 << 23;
+    private static final long SKIPPED_UID_COUNT = 1 << 23;
 
     /** Longer flags go into the body: percent-encoding can triple them, and a request line has at most 64 KiB. */
     private static final int MAX_QUERY_FLAGS_BYTES = 16 << 10;
 
-    // These three order the restores of all releases, so they never change.
-    private static final Instant RESTORE_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
-    private static final long RESTORED_UID_NEXT_AT_EPOCH = 1 << 26;
-    private static final long SKIPPED_UIDS_PER_SECOND = 4;
+    /** The range of the random step by which a restore raises a UIDVALIDITY that is ahead of the clock. */
+    private static final int MAX_UID_VALIDITY_STEP = 1 << 20;
+
+    /** What happens to the UIDs of an export. Those of another server are always kept where possible. */
+    public enum ExportedUids {
+        /** A new UIDVALIDITY, because an earlier restore of the export may have assigned any UID. */
+        RENEW,
+        /** The operator has declared that no restore has followed the export. */
+        KEEP
+    }
 
     private enum Outcome {
         IMPORTED,
@@ -63,13 +70,16 @@ public final class Importer {
     private final AdminClient client;
     private final String address;
     private final ProgressBar progress;
+    private final ExportedUids exportedUids;
     private final ArrayNode warnings = Json.createArray(List.of());
     private final ArrayNode failures = Json.createArray(List.of());
     private long totalCount;
     private long importedCount;
     private long existingCount;
+    private int renewedFolderCount;
 
-    public Importer(AdminClient client, String address, ProgressBar progress) {
+    public Importer(AdminClient client, String address, ExportedUids exportedUids, ProgressBar progress) {
+        this.exportedUids = exportedUids;
         this.client = client;
         this.address = address;
         this.progress = progress;
@@ -88,7 +98,6 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
-        long restoredUidNext = folders.stream().anyMatch(SourceFolder::isExport) ? fetchRestoredUidNext() : 0;
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -103,14 +112,13 @@ public final class Importer {
             if (folder.kind() == SourceFolder.Kind.SUBSCRIPTION) {
                 importSubscription(folder.name());
             } else if (folder.kind() == SourceFolder.Kind.PRESENT || !messages.isEmpty()) {
-                importFolder(
-                        folder,
-                        messages,
-                        selectUidValidity(folder, renamedFolders),
-                        folder.isExport() ? restoredUidNext : folder.uidNext(),
-                        matches);
+                importFolder(folder, messages, selectUidValidity(folder, renamedFolders), matches);
                 folderCount++;
             }
+        }
+        if (renewedFolderCount > 0) {
+            warnings.add("clients download " + Text.formatCount(renewedFolderCount, "restored folder")
+                    + " again, because a restore without --keep-uids assigns a new UIDVALIDITY");
         }
         ObjectNode result = Json.createObject()
                 .put("folders", folderCount)
@@ -153,16 +161,6 @@ public final class Importer {
         return messages.isEmpty() || messages.stream().anyMatch(message -> message.exportedEmailId() != null);
     }
 
-    /**
-     * Returns the UIDNEXT of a restored folder. The exported folder has stayed in use, and so may an earlier restore of any
-     * of its backups, so the result depends only on the cluster's time.
-     */
-    private long fetchRestoredUidNext() throws IOException, InterruptedException {
-        JsonNode time = client.get(Resource.of("cluster")).path("time");
-        Instant now = time.isTextual() ? Instant.parse(time.asText()) : Instant.now();
-        return RESTORED_UID_NEXT_AT_EPOCH + SKIPPED_UIDS_PER_SECOND * ChronoUnit.SECONDS.between(RESTORE_EPOCH, now);
-    }
-
     /** Returns the UIDVALIDITY to request, or 0 if the folder must not keep its UIDs. */
     private static long selectUidValidity(SourceFolder folder, Set<String> renamedFolders) {
         return renamedFolders.contains(folder.name()) || folder.uidNext() > FolderNames.MAX_IMPORTED_UID
@@ -182,35 +180,30 @@ public final class Importer {
     }
 
     private void importFolder(
-            SourceFolder folder,
-            List<SourceFolder.Message> messages,
-            long uidValidity,
-            long reservedUidNext,
-            Matches matches)
+            SourceFolder folder, List<SourceFolder.Message> messages, long uidValidity, Matches matches)
             throws IOException, InterruptedException {
-        long minUidNext = folder.uidNext() + (folder.isExport() ? MIN_SKIPPED_UID_COUNT : 0);
-        boolean canReserveUids =
-                uidValidity != 0 && reservedUidNext >= minUidNext && reservedUidNext <= FolderNames.MAX_IMPORTED_UID;
+        long reservedUidNext = folder.uidNext() + (folder.isExport() ? SKIPPED_UID_COUNT : 0);
+        boolean renewsUids = folder.isExport() && exportedUids == ExportedUids.RENEW;
+        boolean canReserveUids = uidValidity != 0 && !renewsUids && reservedUidNext <= FolderNames.MAX_IMPORTED_UID;
         JsonNode created;
         try {
             created = canReserveUids
                     ? createFolder(folder, uidValidity, 0, reservedUidNext)
-                    : createFolder(folder, 0, 0, 0);
+                    : createRenumberedFolder(folder);
             if (!canReserveUids && created.path("uid_validity").asLong() == uidValidity) {
                 // The destination is the exported folder itself, or got the same value from the clock.
-                created = createFolder(folder, uidValidity, 0, Math.min(minUidNext, FolderNames.MAX_IMPORTED_UID));
+                created = createFolder(folder, uidValidity, 0, Math.min(reservedUidNext, FolderNames.MAX_IMPORTED_UID));
             }
         } catch (ApiException e) {
             recordFailure("folder " + folder.name(), e);
             return;
         }
         boolean keepsUids = uidValidity != 0 && created.path("uid_validity").asLong() == uidValidity;
-        if (folder.uidNext() > FolderNames.MAX_IMPORTED_UID) {
-            warnings.add(folder.name() + " has UIDs above " + FolderNames.MAX_IMPORTED_UID
+        if (reservedUidNext > FolderNames.MAX_IMPORTED_UID && !keepsUids) {
+            warnings.add(folder.name() + " needs UIDs above " + FolderNames.MAX_IMPORTED_UID
                     + ", which would leave too few for new mail, so it gets new UIDs and clients download it again");
-        } else if (uidValidity != 0 && !canReserveUids && !keepsUids) {
-            warnings.add(folder.name() + " may have used the UIDs that a restore gives to new mail, so it gets a new"
-                    + " UIDVALIDITY and clients download it again");
+        } else if (renewsUids) {
+            renewedFolderCount += folder.uidValidity() != 0 && !keepsUids && !messages.isEmpty() ? 1 : 0;
         } else if (folder.uidValidity() != 0 && !keepsUids) {
             warnings.add(folder.name() + " has held mail already, or may replace a folder that has, so it keeps its own"
                     + " UIDVALIDITY and clients download it again");
@@ -243,6 +236,23 @@ public final class Importer {
                 folder,
                 Collections.frequency(outcomes, Outcome.MOVED),
                 "already existed in another folder or with another status, and stayed there");
+    }
+
+    /**
+     * Creates a folder with the destination's own UIDVALIDITY, which comes from the clock. If that is not above an exported
+     * value (RFC 9051 2.3.1.1), an unused folder gets a random higher one, so that two restores differ too.
+     */
+    private JsonNode createRenumberedFolder(SourceFolder folder) throws IOException, InterruptedException {
+        JsonNode created = createFolder(folder, 0, 0, 0);
+        long ownUidValidity = created.path("uid_validity").asLong();
+        boolean precedesExport = ownUidValidity < folder.uidValidity()
+                || (ownUidValidity == folder.uidValidity()
+                        && created.path("uid_next").asLong() < folder.uidNext());
+        long raisedUidValidity =
+                folder.uidValidity() + ThreadLocalRandom.current().nextInt(1, MAX_UID_VALIDITY_STEP);
+        return folder.isExport() && precedesExport && raisedUidValidity <= UidSet.MAX_UID
+                ? createFolder(folder, raisedUidValidity, 0, 0)
+                : created;
     }
 
     private void addWarning(SourceFolder folder, int messageCount, String text) {

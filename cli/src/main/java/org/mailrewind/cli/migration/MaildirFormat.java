@@ -24,6 +24,7 @@ import org.mailrewind.imap.syntax.ModifiedUtf7;
 /** The file names and control files of Maildir++, as Dovecot writes them. */
 final class MaildirFormat {
     static final String UID_LIST_FILE = "dovecot-uidlist";
+    static final String UID_VALIDITY_FILE = "dovecot-uidvalidity";
     static final String KEYWORDS_FILE = "dovecot-keywords";
     static final String SUBSCRIPTIONS_FILE = "subscriptions";
     static final String SUBSCRIPTIONS_HEADER = "V\t2";

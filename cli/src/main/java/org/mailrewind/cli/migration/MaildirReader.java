@@ -51,6 +51,25 @@ public final class MaildirReader {
         return readUntilStable(() -> listFolders(start));
     }
 
+    /** Like {@link #readFolders(Path)}, but names the top folder {@code destination} and nests the others in it. */
+    public static List<SourceFolder> readFolders(Path start, String destination) throws IOException {
+        MaildirTree tree = MaildirTree.find(start);
+        String topName = tree.getFolderName(tree.top());
+        String newTopName = FolderNames.validate(destination);
+        List<SourceFolder> folders = readFolders(start);
+        if (newTopName.equals(topName)) {
+            return folders;
+        }
+        return folders.stream()
+                .map(folder -> folder.withName(
+                        folder.name().equals(topName)
+                                        || (!tree.isWholeMailbox()
+                                                && folder.name().startsWith(topName))
+                                ? newTopName + folder.name().substring(topName.length())
+                                : newTopName + "/" + folder.name()))
+                .toList();
+    }
+
     static List<SourceFolder> readUntilStable(Listing listing) throws IOException {
         Set<String> previousFiles = collectFiles(listing.listFolders());
         for (int count = 2; ; count++) {
@@ -103,7 +122,7 @@ public final class MaildirReader {
         }
         for (String name : MaildirFormat.readControlFile(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE))) {
             Path directory = tree.root().resolve(name);
-            if (Collections.binarySearch(tree.directories(), directory) < 0) {
+            if (directory.startsWith(tree.top()) && Collections.binarySearch(tree.directories(), directory) < 0) {
                 folders.add(createEmptyFolder(
                         tree.getFolderName(directory),
                         Kind.UNREADABLE,
@@ -114,22 +133,23 @@ public final class MaildirReader {
         boolean hasSourceFile = Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE));
         boolean isExport = hasSourceFile || folders.stream().anyMatch(MaildirReader::hasExportedFile);
         // Every release writes the subscriptions last. A copy writes the files in any order.
+        boolean lacksRootFile = subscriptions == null
+                || Files.notExists(tree.root().resolve(MaildirFormat.UID_LIST_FILE))
+                || (hasSourceFile && Files.notExists(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE)));
         if (isExport
                 && Files.notExists(tree.root().resolve(MaildirFormat.KEPT_MARKER_FILE))
-                && (subscriptions == null
-                        || Files.notExists(tree.root().resolve(MaildirFormat.UID_LIST_FILE))
-                        || (hasSourceFile && Files.notExists(tree.root().resolve(MaildirFormat.FOLDER_LIST_FILE)))
+                && ((lacksRootFile && (hasSourceFile || tree.isWholeMailbox()))
                         || folders.stream()
                                 .anyMatch(folder -> folder.kind() == Kind.PRESENT
                                         && folder.uidValidity() == 0
                                         && hasExportedFile(folder)))) {
             folders.add(createEmptyFolder(
-                    FolderNames.INBOX,
+                    tree.getFolderName(tree.top()),
                     Kind.UNREADABLE,
                     List.of("the export or copy into " + tree.root()
                             + " has not finished, so mail of any folder may be missing: it lacks a control file")));
         }
-        if (subscriptions != null) {
+        if (subscriptions != null && tree.isWholeMailbox()) {
             Set<String> names = new TreeSet<>(subscriptions);
             folders.stream()
                     .filter(folder -> folder.kind() == Kind.PRESENT)
@@ -141,7 +161,7 @@ public final class MaildirReader {
                 folders.stream().allMatch(folder -> folder.messages().isEmpty())
                         && tree.directories().size() >= FolderNames.PERMANENT.size()
                         && Files.exists(tree.root().resolve(MaildirFormat.SUBSCRIPTIONS_FILE))
-                        && Files.notExists(tree.root().resolve("dovecot-uidvalidity"));
+                        && Files.notExists(tree.root().resolve(MaildirFormat.UID_VALIDITY_FILE));
         if (isExport || mayBeEmptyExport) {
             folders.replaceAll(SourceFolder::markAsExport);
         }
@@ -171,7 +191,10 @@ public final class MaildirReader {
         List<SourceFolder.Message> messages = new ArrayList<>();
         Map<String, Long> missingUids = new HashMap<>(removed ? Map.of() : uidList.uidsByBaseName());
         deletedBaseNames.forEach(baseName -> missingUids.putIfAbsent(baseName, 0L));
-        for (Path file : MaildirFormat.listMessageFiles(directory)) {
+        List<Path> files = MaildirFormat.listMessageFiles(directory);
+        MaildirDates dates = new MaildirDates(files);
+        Map<String, Instant> sortTimesBySourceId = new HashMap<>();
+        for (Path file : files) {
             String fileName = file.getFileName().toString();
             String baseName = MaildirFormat.getBaseName(fileName);
             missingUids.remove(baseName);
@@ -200,15 +223,14 @@ public final class MaildirReader {
             Instant date = Instant.EPOCH;
             try {
                 // A file's time has a limited range, and a copy of the file may have another.
-                date = exported != null
-                        ? exported.date()
-                        : Files.getLastModifiedTime(file).toInstant();
+                date = exported != null ? exported.date() : dates.readDate(file);
             } catch (IOException e) {
                 content = () -> {
                     throw e;
                 };
             }
             String sourceId = "maildir:" + baseName;
+            sortTimesBySourceId.put(sourceId, MaildirDates.getSortTime(file, date));
             messages.add(new SourceFolder.Message(
                     origin,
                     sourceId,
@@ -225,7 +247,7 @@ public final class MaildirReader {
         messages.addAll(listMissingFiles(directory, missingUids));
         messages.sort(Comparator.comparingLong(
                         (SourceFolder.Message message) -> message.uid() == 0 ? Long.MAX_VALUE : message.uid())
-                .thenComparing(SourceFolder.Message::internalDate)
+                .thenComparing(message -> sortTimesBySourceId.getOrDefault(message.sourceId(), message.internalDate()))
                 .thenComparing(SourceFolder.Message::sourceId));
         // A removed folder may have used further UIDs since its last export.
         return removed

@@ -9,22 +9,67 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 
 /**
  * The folder directories of one user's mail, in the Maildir++ layout or nested.
  *
+ * @param top the directory to import: {@code root}, or one of its folders
  * @param directories in ascending order
  * @param brokenLinks the symbolic links in the tree whose targets are unavailable and may be directories with mail
  */
-record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
+record MaildirTree(Path root, Path top, List<Path> directories, List<Path> brokenLinks) {
     private static final int MAX_REPORTED_ROOT_COUNT = 5;
     private static final Set<String> MESSAGE_DIRECTORIES = Set.of("cur", "new", "tmp");
 
-    /** Finds the tree at {@code start}, or the only one below it, as in a home directory. */
+    private static final List<String> ROOT_FILES = List.of(
+            MaildirFormat.SUBSCRIPTIONS_FILE,
+            MaildirFormat.SOURCE_FILE,
+            MaildirFormat.KEPT_MARKER_FILE,
+            CourierFiles.SUBSCRIPTIONS_FILE,
+            MaildirFormat.UID_VALIDITY_FILE);
+
+    /** Finds the tree at {@code start}, the only one below it, as in a home directory, or the one whose folder it is. */
     static MaildirTree find(Path start) throws IOException {
+        MaildirTree tree = findBelow(start);
+        Path directory = start.toAbsolutePath().normalize();
+        Path root = tree.root().equals(start)
+                ? findEnclosingRoot(directory, tree.directories().size())
+                : null;
+        if (root == null) {
+            return tree;
+        }
+        UnaryOperator<List<Path>> toAbsolute = paths ->
+                paths.stream().map(path -> path.toAbsolutePath().normalize()).toList();
+        return new MaildirTree(
+                root, directory, toAbsolute.apply(tree.directories()), toAbsolute.apply(tree.brokenLinks()));
+    }
+
+    boolean isWholeMailbox() {
+        return top.equals(root);
+    }
+
+    /** Returns the root of the Maildir of which {@code directory} is a folder, or null if it is a root itself. */
+    private static @Nullable Path findEnclosingRoot(Path directory, int folderCount) {
+        if (hasRootFile(directory) || hasConventionalName(directory)) {
+            return null;
+        }
+        // A Maildir++ folder has its whole name in its directory's, and no folder inside.
+        if (getFileName(directory).startsWith(".")) {
+            return folderCount == 1 && isFolderDirectory(directory) ? directory.getParent() : null;
+        }
+        return Stream.iterate(directory, Objects::nonNull, Path::getParent)
+                .filter(ancestor -> Files.isRegularFile(ancestor.resolve(MaildirFormat.UID_VALIDITY_FILE))
+                        || (hasRootFile(ancestor) && isFolderDirectory(ancestor)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static MaildirTree findBelow(Path start) throws IOException {
         List<Path> entries;
         // The walk reports a symbolic link as such only if it cannot follow it.
         try (Stream<Path> paths = Files.find(
@@ -50,6 +95,7 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
             }
         }
         return new MaildirTree(
+                root,
                 root,
                 directories,
                 entries.stream()
@@ -81,8 +127,27 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
     /** Excludes messages, which are checked one by one, and the link to the active Sieve script. */
     private static boolean mayHoldMail(Path link) {
         Path parent = link.getParent();
-        return !link.toString().endsWith(".sieve")
-                && (parent == null || !MESSAGE_DIRECTORIES.contains(Objects.toString(parent.getFileName(), "")));
+        return !link.toString().endsWith(".sieve") && (parent == null || !isMessageDirectory(parent));
+    }
+
+    static boolean isMessageDirectory(Path directory) {
+        return MESSAGE_DIRECTORIES.contains(getFileName(directory));
+    }
+
+    /** Returns whether {@code directory} is named like a home directory's Maildir, and nothing marks it as a folder. */
+    static boolean hasConventionalName(Path directory) {
+        Path parent = directory.toAbsolutePath().getParent();
+        return getFileName(directory).matches("(?i)\\.?mail(dir)?")
+                && Files.notExists(directory.resolve("maildirfolder"))
+                && !(parent != null && hasRootFile(parent) && isFolderDirectory(parent));
+    }
+
+    private static boolean hasRootFile(Path directory) {
+        return ROOT_FILES.stream().anyMatch(file -> Files.isRegularFile(directory.resolve(file)));
+    }
+
+    private static String getFileName(Path path) {
+        return Objects.toString(path.getFileName(), "");
     }
 
     private static Path findRoot(Path start, List<Path> directories) throws IOException {
@@ -92,8 +157,17 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
             return start;
         }
         if (roots.isEmpty()) {
-            Path first = directories.getFirst();
-            return directories.stream().allMatch(directory -> directory.startsWith(first)) ? first : start;
+            // In the nested layout, a directory with any other name is a folder, even the only one.
+            return hasRootFile(start)
+                    ? start
+                    : Stream.iterate(
+                                    directories.getFirst(),
+                                    path -> path != null && !path.equals(start),
+                                    Path::getParent)
+                            .filter(path -> hasRootFile(path) || hasConventionalName(path))
+                            .filter(path -> directories.stream().allMatch(directory -> directory.startsWith(path)))
+                            .findFirst()
+                            .orElse(start);
         }
         if (!directories.stream().allMatch(directory -> directory.startsWith(roots.getFirst()))) {
             throw new IOException(start + " holds more than one Maildir; name one of them, such as "
@@ -122,10 +196,8 @@ record MaildirTree(Path root, List<Path> directories, List<Path> brokenLinks) {
 
     /** Returns the root that a folder directory's name or control files imply, if any. */
     private static Stream<Path> inferRoot(Path directory) {
-        String name = Objects.toString(directory.getFileName(), "");
-        if (name.matches("(?i)\\.?maildir")
-                || Stream.of(MaildirFormat.SUBSCRIPTIONS_FILE, CourierFiles.SUBSCRIPTIONS_FILE, "dovecot-uidvalidity")
-                        .anyMatch(file -> Files.isRegularFile(directory.resolve(file)))) {
+        String name = getFileName(directory);
+        if (name.matches("(?i)\\.?maildir") || hasRootFile(directory)) {
             return Stream.of(directory);
         }
         return name.startsWith(".") || name.equals(FolderNames.INBOX)

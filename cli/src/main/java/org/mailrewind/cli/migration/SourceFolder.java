@@ -34,6 +34,11 @@ public record SourceFolder(
         this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, false);
     }
 
+    /** Drops the UID counters, because no client knows the folder under {@code newName}. */
+    SourceFolder withName(String newName) {
+        return new SourceFolder(newName, kind, 0, 0, subscribed, messages, warnings, isExport);
+    }
+
     SourceFolder markAsExport() {
         return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, true);
     }

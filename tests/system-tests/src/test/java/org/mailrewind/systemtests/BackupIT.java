@@ -51,6 +51,7 @@ import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.local.ClusterDirectory;
 import org.mailrewind.cli.migration.Importer;
+import org.mailrewind.cli.migration.Importer.ExportedUids;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
 import org.mailrewind.cli.migration.MboxReader;
@@ -197,7 +198,11 @@ class BackupIT {
     }
 
     private JsonNode importBackup(String destination) throws Exception {
-        return new Importer(proxiedClient, destination, createProgressBar())
+        return importBackup(destination, ExportedUids.KEEP);
+    }
+
+    private JsonNode importBackup(String destination, ExportedUids exportedUids) throws Exception {
+        return new Importer(proxiedClient, destination, exportedUids, createProgressBar())
                 .importFolders(MaildirReader.readFolders(backup));
     }
 
@@ -402,7 +407,7 @@ class BackupIT {
         writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\r\n" + labelled + "\r\n");
 
         importBackup(address);
-        new Importer(proxiedClient, address, createProgressBar())
+        new Importer(proxiedClient, address, ExportedUids.RENEW, createProgressBar())
                 .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
 
         assertThat(listMessages(address))
@@ -702,27 +707,25 @@ class BackupIT {
     }
 
     @Test
-    void laterRestoreGivesHigherUidsWhicheverBackupItUses(@TempDir Path olderBackup) throws Exception {
+    void laterRestoreGivesAHigherUidValidityWhicheverBackupItUses(@TempDir Path olderBackup) throws Exception {
         append("INBOX", createEmail("exported"));
         new MaildirExporter(directClient, address, createProgressBar()).exportMailbox(olderBackup);
-        // The largest skip of a recovery.
-        long skippedUidNext = 1 << 21;
-        directClient.post(
-                Resource.of("mailboxes", address, "folders"),
-                Json.createObject().put("name", "INBOX").put("uid_next", skippedUidNext));
+        append("INBOX", createEmail("later"));
         exportMailbox();
-        List<Long> uids = new ArrayList<>(List.of(skippedUidNext));
+        List<Long> uidValidities =
+                new ArrayList<>(List.of(listMessages(address).getFirst().uidValidity()));
 
         for (Path directory : List.of(olderBackup, backup, olderBackup)) {
-            String copy = CLUSTER.takeUnusedMailbox();
-            new Importer(directClient, copy, createProgressBar()).importFolders(MaildirReader.readFolders(directory));
-            uploadEmail(copy, "INBOX", "new");
-            assertThat(listMessages(copy)).startsWith(listMessages(address).getFirst());
-            uids.add(listMessages(copy).getLast().uid());
             waitForNextSecond();
+            String copy = CLUSTER.createMailbox();
+            new Importer(directClient, copy, ExportedUids.RENEW, createProgressBar())
+                    .importFolders(MaildirReader.readFolders(directory));
+            assertThat(describeMessages(copy))
+                    .startsWith(describeMessages(address).getFirst());
+            uidValidities.add(listMessages(copy).getFirst().uidValidity());
         }
 
-        assertThat(uids).isSorted().doesNotHaveDuplicates();
+        assertThat(uidValidities).isSorted().doesNotHaveDuplicates();
     }
 
     private void waitForNextSecond() throws Exception {
@@ -737,7 +740,7 @@ class BackupIT {
     }
 
     @Test
-    void backupOfARecentRestoreGetsANewUidValidityExceptInItsOwnMailbox(@TempDir Path laterBackup) throws Exception {
+    void backupOfARestoreGetsANewUidValidityExceptInItsOwnMailbox(@TempDir Path laterBackup) throws Exception {
         directClient.post(
                 Resource.of("mailboxes", address, "folders"),
                 Json.createObject().put("name", "INBOX").put("uid_validity", 77));
@@ -749,8 +752,9 @@ class BackupIT {
         exportMailbox();
         String copy = CLUSTER.takeUnusedMailbox();
 
-        assertThat(importBackup(address).path("warnings")).isEmpty();
-        assertThat(importBackup(copy).path("warnings").toString()).contains("INBOX may have used");
+        assertThat(importBackup(address, ExportedUids.RENEW).path("warnings")).isEmpty();
+        assertThat(importBackup(copy, ExportedUids.RENEW).path("warnings").toString())
+                .contains("new UIDVALIDITY");
 
         assertThat(listMessages(address)).extracting(Message::uidValidity).containsExactly(77L);
         assertThat(listMessages(copy)).extracting(Message::uidValidity).doesNotContain(77L);
@@ -1043,7 +1047,7 @@ class BackupIT {
     void importRecognizesTheUnquotedEmailThatRelease01Stored() throws Exception {
         append("INBOX", "Content-Length: 11\r\n\r\nFrom here\r\n");
         writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\nContent-Length: 11\n\n>From here\n\n");
-        new Importer(proxiedClient, address, createProgressBar())
+        new Importer(proxiedClient, address, ExportedUids.RENEW, createProgressBar())
                 .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
         assertThat(listMessages(address)).hasSize(1);
     }
@@ -1164,15 +1168,17 @@ class BackupIT {
                 changeMailbox(random, folders, stepCount.incrementAndGet());
                 checkUidsAreUnique(contentsByUid);
             }
-            // A restore skips 4 UIDs for each second since an earlier one.
-            waitForNextSecond();
+            ExportedUids exportedUids = round == 0 ? ExportedUids.KEEP : ExportedUids.RENEW;
             imap.close();
             address = CLUSTER.takeUnusedMailbox();
             imap = CLUSTER.openImap(address);
             uploadCount.set(-random.nextInt(5));
-            assertThatThrownBy(() -> importBackup(address)).hasMessageContaining("500");
-            assertThat(importBackup(address).path("failures")).isEmpty();
-            assertThat(listMessages(address)).containsExactlyInAnyOrderElementsOf(exportedMessages);
+            assertThatThrownBy(() -> importBackup(address, exportedUids)).hasMessageContaining("500");
+            assertThat(importBackup(address, exportedUids).path("failures")).isEmpty();
+            assertThat(describeMessages(address)).containsExactlyInAnyOrderElementsOf(expected);
+            if (exportedUids == ExportedUids.KEEP) {
+                assertThat(listMessages(address)).containsExactlyInAnyOrderElementsOf(exportedMessages);
+            }
             folders.clear();
             folders.addAll(exportedFolders);
         }

@@ -1,0 +1,74 @@
+package org.mailrewind.cli.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MaildirLayoutTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Projects/cur/a                                  | .             | ''  | Projects
+            Projects/cur/a Projects/2020/cur/b              | .             | ''  | Projects Projects/2020
+            Maildir/Projects/2020/cur/a                     | .             | ''  | Projects/2020
+            subscriptions Mail/cur/a                        | .             | ''  | Mail
+            Mail/cur/a Work/cur/b                           | .             | ''  | Mail Work
+            ann/cur/a                                       | ann           | ''  | INBOX
+            .maildir/cur/a                                  | .maildir      | ''  | INBOX
+            .old/cur/a .old/.Sent/cur/b                     | .old          | ''  | INBOX Sent
+            .Work.2020/cur/a                                | .Work.2020    | ''  | Work/2020
+            cur/a subscriptions .Mail/cur/b                 | .Mail/.       | ''  | Mail
+            cur/a subscriptions A/B/cur/b A/B/C/cur/c       | A/B           | ''  | A/B A/B/C
+            cur/a subscriptions A/B/cur/b A/B/C/cur/c       | A/B           | Old | Old Old/C
+            cur/a .Sent/cur/b .INBOX.Sent/cur/c             | .             | Old | Old Old/INBOX/Sent Old/Sent
+            """)
+    void namesEachFolder(String files, String start, String destination, String expectedNames) throws IOException {
+        for (String file : files.split(" ", -1)) {
+            createFile(file);
+        }
+
+        List<SourceFolder> folders = destination.isEmpty()
+                ? MaildirReader.readFolders(directory.resolve(start))
+                : MaildirReader.readFolders(directory.resolve(start), destination);
+
+        assertThat(folders).extracting(SourceFolder::name).containsExactly(expectedNames.split(" ", -1));
+    }
+
+    /** The names have the times 1,500,000,000 and 1,600,000,000. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # A slow delivery, and an APPEND with an earlier date
+            1500000002, 1550000000, 1500000002, 1550000000
+            # An APPEND with a later date
+            1500000000, 1650000000, 1500000000, 1650000000
+            # A copy that reset the times, and then one that kept them
+            1700000009, 1700000000, 1500000000, 1600000000
+            """)
+    void fileNameDatesAMessageOnlyAfterACopy(
+            long firstSeconds, long secondSeconds, long expectedFirstSeconds, long expectedSecondSeconds)
+            throws IOException {
+        Files.setLastModifiedTime(
+                createFile("cur/1500000000.M1P1.a"), FileTime.from(Instant.ofEpochSecond(firstSeconds)));
+        Files.setLastModifiedTime(
+                createFile("cur/1600000000.M1P1.a"), FileTime.from(Instant.ofEpochSecond(secondSeconds)));
+
+        assertThat(MaildirReader.readFolders(directory).getFirst().messages())
+                .extracting(message -> message.internalDate().getEpochSecond())
+                .containsExactly(expectedFirstSeconds, expectedSecondSeconds);
+    }
+
+    private Path createFile(String name) throws IOException {
+        Files.createDirectories(directory.resolve(name).getParent());
+        return Files.createFile(directory.resolve(name));
+    }
+}

@@ -1,0 +1,16 @@
+# A second restore reused UIDs (export-10)
+
+**Cause.** A restore kept the exported UIDVALIDITY and guessed a UIDNEXT from the clock. [Three formulas failed](export-9-newer-backup-lowers-uids.md), as any must:
+the backup and the time are the same whatever an earlier restore has done.
+
+**Fix.** The formula is gone. A restored folder keeps the destination's own UIDVALIDITY, which comes from the clock. With `--keep-uids` the operator declares
+that no restore has followed the export, and new mail skips 2^23 UIDs.
+
+The destination's value is not always new. It is lower if the exported one is ahead of the clock, after a recovery or a migration. It can be equal if both
+mailboxes were created within seconds. An unused folder then gets the exported value plus a random step below 2^20. A fixed step would give two restores the same value.
+With the random one, two such restores collide once in a million, and the second value can be the lower one.
+
+**Cost.** Clients download a restored mailbox again by default.
+
+**Tests.** `MaildirImportIT.restoreRaisesTheUidValidityUnlessItKeepsTheUids` fails with 0.3.0. `operator/restore_after_burst_reuses_uids` now exits with 0.
+Three tests of `BackupIT` asserted the formula. They now assert a rising UIDVALIDITY, and still that no UID names two emails.

@@ -1,0 +1,16 @@
+# A folder was imported as INBOX (import-1, import-2)
+
+**Found by** an independent tester (a model).
+
+**Cause.** `MaildirTree` took any directory that contained all others for the root. That was the [fix of tools-6](tools-4-6-import-misnames-folders.md),
+for `HOME/mail`. It also caught the only folder of a nested tree, `Projects/2020`. And the named directory was always a root, also `backup/.Invoices`.
+
+**Fix.** A directory below the named one is a root only with evidence: a root's control file, or the name `mail` or `Maildir`. The named
+directory is a folder if it has a Maildir++ name, or lies inside a tree with such control files. `--folder` renames the top folder.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a tree with one unmarked directory | A valid nested tree would stop importing. A wrong guess now gives a folder that can be renamed, not mixed mail. |
+| An ancestor named `Maildir` marks a root | `/var/maildir/ann` would become the folder `ann`. |
+
+**Tests.** `MaildirImportIT` has both cases, which fail with 0.3.0. `MaildirLayoutTest` has 13 layouts.
