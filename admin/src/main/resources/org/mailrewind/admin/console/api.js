@@ -1,6 +1,8 @@
 // The admin API client. The token is in sessionStorage: it survives only a reload, and is never sent implicitly, so
 // there is no cross-site request forgery.
 
+import { translateRepairError } from "./error-text.js";
+
 const TOKEN_KEY = "token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const MAX_ATTEMPT_COUNT = 4;
@@ -10,9 +12,11 @@ export class ApiError extends Error {
   /**
    * @param {number} status the HTTP status, or 0 without a response
    * @param {{error: string, line?: number, column?: number}} body
+   * @param {string} message the text to show
    */
-  constructor(status, body) {
-    super(body.error);
+  constructor(status, body, message = body.error) {
+    super(message);
+    this.apiMessage = body.error;
     this.status = status;
     this.line = body.line;
     this.column = body.column;
@@ -75,7 +79,8 @@ async function sendRequest(path, options) {
     sessionEvents.dispatchEvent(new Event("unauthenticated"));
   }
   if (!response.ok) {
-    throw new ApiError(response.status, body);
+    const isRepairRequest = path.startsWith("/undo/") || path === "/filters/test";
+    throw new ApiError(response.status, body, isRepairRequest ? translateRepairError(body.error) : body.error);
   }
   return body;
 }

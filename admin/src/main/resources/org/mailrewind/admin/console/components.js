@@ -14,6 +14,7 @@ import {
   progress,
   section,
   setContents,
+  setContentsKeepingFocus,
   span,
   strong,
   table,
@@ -260,7 +261,7 @@ export function createLoader(initialContent = renderLoading()) {
     );
     if (loadIndex === loadCount) {
       element.ariaBusy = null;
-      setContents(element, content);
+      setContentsKeepingFocus(element, content);
     }
   }
   return { element, load };

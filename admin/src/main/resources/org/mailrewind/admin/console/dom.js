@@ -72,6 +72,31 @@ export function setContents(element, ...contents) {
   populateElement(element, {}, contents);
 }
 
+/** @param {Element} control */
+function getControlName(control) {
+  return control.getAttribute("name") ?? control.ariaLabel ?? (control.closest("label") ?? control).textContent;
+}
+
+/**
+ * Like {@link setContents}. A keyboard focus in `element` moves to the new control of the same name or, without one, to
+ * the page's heading.
+ *
+ * @param {Element} element
+ * @param {Content} content
+ */
+export function setContentsKeepingFocus(element, content) {
+  const focused = element.contains(document.activeElement) ? document.activeElement : null;
+  setContents(element, content);
+  if (focused) {
+    /** @type {NodeListOf<HTMLElement>} */
+    const controls = element.querySelectorAll("a, summary, :enabled");
+    const successor = [...controls].find(
+      (control) => control.tagName === focused.tagName && getControlName(control) === getControlName(focused),
+    );
+    (successor ?? document.querySelector("h1"))?.focus({ preventScroll: true });
+  }
+}
+
 /**
  * Returns a container that `update` renders again only when `key` differs, so that polling keeps the keyboard focus,
  * the text selection and the scroll position.
@@ -89,7 +114,7 @@ export function createRegion(attributes = "stack") {
       const serializedKey = JSON.stringify([key]);
       if (serializedKey !== renderedKey) {
         renderedKey = serializedKey;
-        setContents(element, render());
+        setContentsKeepingFocus(element, render());
       }
     },
   };

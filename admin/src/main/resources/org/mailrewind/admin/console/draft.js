@@ -11,11 +11,12 @@ import { getOpenUndo, state } from "./monitor.js";
  * Lists are the text of their fields. `replacesFilter` is null until the operator chooses or edits the script.
  * `source` is null until then too, and stands for the active filter. `activeVersion` is the filter version that was
  * active when `source` was last edited. `sentAt` is when an undo got this `source`. `isPrepared` means that an event
- * selected the cancellations.
+ * selected the cancellations. `deselectedIds` are those that a new rewind point has dropped.
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[], rescan: boolean, rescanIf: string, sentAt?: string, isPrepared?: boolean}} Draft
+ *   revertUndos: string[], rescan: boolean, rescanIf: string, sentAt?: string, isPrepared?: boolean,
+ *   deselectedIds?: string[]}} Draft
  */
 
 /**
@@ -75,7 +76,8 @@ export function createDraft({ to, mailboxes, domains, repair, repair_set_at: sen
     activeVersion: null,
     sentAt,
     since: repair.since ?? "",
-    until: repair.until ?? "",
+    // The API omits a fraction of zero, and a time without one would stand for its whole second.
+    until: (repair.until ?? "").replace(/^(\d{4}-.*:\d\d)Z$/, "$1.000Z"),
     cancelOperations: repair.cancel_operations,
     cancelClients: repair.cancel_clients.join(", "),
     revertUndos: repair.revert_undos,
@@ -112,7 +114,9 @@ export function updateDraft(fields) {
  * @param {string} to
  */
 export function setRewindPoint(to) {
-  updateDraft(getDraft().isPrepared ? { to, cancelOperations: [], revertUndos: [], isPrepared: false } : { to });
+  const { isPrepared, cancelOperations, revertUndos } = getDraft();
+  const deselectedIds = [...cancelOperations, ...revertUndos];
+  updateDraft(isPrepared ? { to, cancelOperations: [], revertUndos: [], isPrepared: false, deselectedIds } : { to });
 }
 
 /** Empties the draft of a new undo, or resets that of the open undo to its repair. */
@@ -213,9 +217,17 @@ export function hasDifferentDraft(undo) {
  * @param {Draft} draft
  */
 export function replacesFilter(draft) {
-  const cancellationCount =
-    draft.cancelOperations.length + draft.revertUndos.length + splitList(draft.cancelClients).length;
-  return draft.replacesFilter ?? (/^filter:/i.test(draft.to) && cancellationCount === 0 && !draft.rescan);
+  return draft.replacesFilter ?? (/^filter:/i.test(draft.to) && !hasOtherRepair(draft));
+}
+
+/** @param {Draft} draft */
+export function isRepairEmpty(draft) {
+  return !replacesFilter(draft) && !hasOtherRepair(draft);
+}
+
+/** @param {Draft} draft */
+function hasOtherRepair({ cancelOperations, revertUndos, cancelClients, rescan }) {
+  return rescan || cancelOperations.length + revertUndos.length + splitList(cancelClients).length > 0;
 }
 
 /** @param {string} text */

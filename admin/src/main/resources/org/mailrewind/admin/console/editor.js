@@ -49,7 +49,7 @@ export class ScriptEditor {
   /** @param {string} source */
   setSource(source) {
     this.#input.value = source;
-    this.#handleChange();
+    this.#input.dispatchEvent(new Event("input", { bubbles: true }));
   }
 
   #handleChange() {

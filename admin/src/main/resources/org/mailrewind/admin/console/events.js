@@ -3,6 +3,7 @@
 /** @import { Filter, ListedUndo, Operation, Snapshot, VerdictCount } from "./types.js" */
 import { getJson } from "./api.js";
 import { getClusterTimeMs } from "./clock.js";
+import { getDraft, updateDraft } from "./draft.js";
 import { addTimeZone, describeOperation, describeScope, formatQuantity } from "./format.js";
 
 /** @typedef {{filters: Filter[], operations: Operation[], snapshots: Snapshot[], undos: ListedUndo[]}} History */
@@ -68,7 +69,8 @@ export function describeUndoEffect(undo, undos) {
 export function listEvents({ filters, operations, snapshots, undos }) {
   /** @type {ClusterEvent[]} */
   const events = [];
-  const defaultRepair = { replacesFilter: null, cancelOperations: [], revertUndos: [] };
+  const defaultRepair = { replacesFilter: null, cancelOperations: [], cancelClients: "", revertUndos: [] };
+  const cancellation = { ...defaultRepair, since: "", until: "", rescan: false };
   for (const filter of filters) {
     if (filter.time !== null) {
       events.push({
@@ -91,7 +93,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       description: describeOperationEffect(operation, undos),
       actor: operation.actor,
       point: operation.rewind_point,
-      repair: { ...defaultRepair, cancelOperations: [operation.operation_id] },
+      repair: { ...cancellation, cancelOperations: [operation.operation_id] },
     });
   }
   for (const snapshot of snapshots.filter(({ complete }) => complete)) {
@@ -113,7 +115,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       description: describeUndoEffect(undo, undos),
       actor: `Opened by ${undo.actor}`,
       point: undo.to,
-      repair: { ...defaultRepair, revertUndos: [undo.id] },
+      repair: { ...cancellation, revertUndos: [undo.id] },
     });
   }
   return events.sort((left, right) => right.timeMs - left.timeMs);
@@ -137,4 +139,13 @@ export function findPointTimeMs(point, events) {
     return parts.reduce((timeMs, [, count, unit]) => timeMs - Number(count) * unitMs[unit], getClusterTimeMs());
   }
   return /^\d{4}-/.test(point) ? Date.parse(addTimeZone(point)) : NaN;
+}
+
+/** Clears the draft's `since` if it is the rewind point's displayed time, which is rounded down and so precedes it. */
+export async function dropRedundantSince() {
+  const { to, since } = getDraft();
+  const rewindMs = since === "" ? NaN : findPointTimeMs(to, listEvents(await fetchHistory()));
+  if (Date.parse(addTimeZone(since)) === rewindMs - (rewindMs % 1_000)) {
+    updateDraft({ since: "" });
+  }
 }

@@ -63,12 +63,12 @@ export function addTimeZone(text) {
 }
 
 /**
- * Like {@link addTimeZone}, for the end of a range: a time as the console shows it includes its whole second.
+ * Like {@link addTimeZone}, for the end of a range: a time without a fraction includes its whole second.
  *
  * @param {string} text
  */
 export function extendToEndOfSecond(text) {
-  return addTimeZone(text.trim().replace(/^\d{4}-\d\d-\d\d\s+\d\d:\d\d:\d\d$/, "$&.999"));
+  return addTimeZone(text.trim().replace(/^(?!snapshot:).*?\d\d:\d\d:\d\d(?![.,]\d)/i, "$&.999"));
 }
 
 /** @param {{mailboxes: string[], domains: string[]}} scope */

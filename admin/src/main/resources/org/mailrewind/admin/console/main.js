@@ -86,6 +86,7 @@ function renderStatusBar(identity, signal) {
       [
         cluster?.healthy,
         cluster?.serving,
+        cluster?.leaderless_shards.length,
         cluster?.warnings.length,
         !state.errors.cluster,
         undo?.id,

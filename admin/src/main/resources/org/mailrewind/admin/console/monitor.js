@@ -31,6 +31,8 @@ const changes = new EventTarget();
 let actionCount = 0;
 /** @type {Map<string, string | undefined>} */
 const committedIdsByAbortedId = new Map();
+/** @type {string | undefined} */
+let acknowledgedFailureId;
 
 function publishChange() {
   changes.dispatchEvent(new Event("change"));
@@ -57,9 +59,20 @@ export function getOpenUndo() {
   return state.undo && !["committed", "aborted"].includes(state.undo.state) ? state.undo : null;
 }
 
-/** Returns the undo whose report is current. An aborted undo changed nothing, so it does not hide a committed one. */
+/**
+ * Returns the undo whose report is current. An aborted undo changed nothing, so it does not hide a committed one. After
+ * a failure that one could be taken for the result, so it waits for {@link revealCommittedUndo}.
+ */
 export function getReportedUndo() {
-  return state.undo?.state === "aborted" ? state.committedUndo : state.undo;
+  if (state.undo?.state !== "aborted") {
+    return state.undo;
+  }
+  return state.undo.error && state.undo.id !== acknowledgedFailureId ? null : state.committedUndo;
+}
+
+export function revealCommittedUndo() {
+  acknowledgedFailureId = state.undo?.id;
+  publishChange();
 }
 
 /**

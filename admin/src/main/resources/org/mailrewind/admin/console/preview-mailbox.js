@@ -66,11 +66,23 @@ function renderTimeline(title, folders, changedIds, changeClass) {
   );
 }
 
-/** @param {Inspection} inspection */
-export function renderInspection({ mailbox, changes, folders, live, repaired }) {
+/**
+ * @param {Inspection} inspection
+ * @param {number | undefined} replayedChangeCount the mailbox's count in the report, if it is listed there
+ */
+export function renderInspection({ mailbox, skipped, changes, folders, live, repaired }, replayedChangeCount) {
   const changedIds = new Set(changes.map((change) => change.email_id));
   return [
-    changes.length + folders.length === 0 && renderNotice("info", `The undo changes nothing in ${mailbox}.`),
+    skipped && renderNotice("warning", `The undo skips ${mailbox}, so its mail is not repaired.`),
+    replayedChangeCount !== undefined &&
+      replayedChangeCount !== changes.length &&
+      renderNotice(
+        "info",
+        `The replay counted ${formatQuantity(replayedChangeCount, "change")}. With the mail and user actions since then, the count is ${formatCount(changes.length)}.`,
+      ),
+    !skipped &&
+      changes.length + folders.length === 0 &&
+      renderNotice("info", `The undo changes nothing in ${mailbox}.`),
     div(
       "columns",
       renderTimeline("Before", live, changedIds, "removed"),

@@ -15,6 +15,7 @@ import { computeDiff, renderDiff } from "./diff.js";
 import { button, div, label, option, p, select, setContents, span, strong } from "./dom.js";
 import { buildRepairRequest, buildRewindRequest, getDraft, replacesFilter, updateDraft } from "./draft.js";
 import { ScriptEditor } from "./editor.js";
+import { dropRedundantSince } from "./events.js";
 import { describeScope, formatCount, formatPercent, formatQuantity } from "./format.js";
 import { getOpenUndo } from "./monitor.js";
 import { renderVerdictChanges } from "./verdicts.js";
@@ -57,6 +58,7 @@ function findFaultyVersion(filters) {
 
 /** @param {string} source */
 async function runFilterTest(source) {
+  await dropRedundantSince();
   const rewind = buildRewindRequest(getDraft());
   const { since, until } = buildRepairRequest(getDraft());
   const point = since ?? rewind.to ?? "1h";

@@ -100,7 +100,7 @@
 /**
  * @typedef {{mailbox: string, changes: (Change & {email_id: string, subject: string, compensation: boolean})[],
  *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[],
- *   unchanged: UnchangedEmail[]}} Inspection
+ *   unchanged: UnchangedEmail[], skipped?: true}} Inspection
  */
 
 /**

@@ -3,7 +3,7 @@
 /** @import { Filter, Undo } from "./types.js" */
 import { getJson } from "./api.js";
 import { renderActionButton, renderCard, renderNotice, renderTable, requestConfirmation } from "./components.js";
-import { a, button, p, span, strong } from "./dom.js";
+import { a, button, div, p, span, strong } from "./dom.js";
 import { DIFFERENT_DRAFT_TEXT, describeRevision } from "./draft-notices.js";
 import {
   buildRepairRequest,
@@ -14,10 +14,11 @@ import {
   recordSentRepair,
   updateDraft,
 } from "./draft.js";
+import { translateRepairError } from "./error-text.js";
 import { formatQuantity } from "./format.js";
-import { changeUndo, getReportedUndo, state } from "./monitor.js";
+import { changeUndo, getReportedUndo, revealCommittedUndo, state } from "./monitor.js";
 import { hasNewerFilter } from "./repair-filter.js";
-import { renderRepairSummary } from "./undo-status.js";
+import { renderRepairSummary, renderSkipNotice } from "./undo-status.js";
 
 /** @typedef {{readOnly: boolean, errorOutput: HTMLElement}} ActionOptions */
 
@@ -170,6 +171,8 @@ export function getProblemsKey() {
     undo.blocked_shards,
     undo.failed_mailboxes,
     undo.oversized_mailboxes,
+    undo.skipped_mailboxes,
+    state.committedUndo?.id,
   ]);
 }
 
@@ -187,7 +190,16 @@ function renderAbortNotice(undo) {
   return renderNotice(
     "neutral",
     span({}, `Undo ${undo.id} was aborted and changed nothing.`),
-    button({ type: "button", class: "button small", onclick: reuseRepair }, "Reuse its repair"),
+    div(
+      "row",
+      button({ type: "button", class: "button small", onclick: reuseRepair }, "Reuse its repair"),
+      state.committedUndo &&
+        !getReportedUndo() &&
+        button(
+          { type: "button", class: "button small", onclick: revealCommittedUndo },
+          `Show the earlier undo ${state.committedUndo.id}`,
+        ),
+    ),
   );
 }
 
@@ -198,7 +210,8 @@ function renderAbortNotice(undo) {
 function renderUndoProblems(undo, options) {
   return [
     undo.state === "aborted" && renderAbortNotice(undo),
-    undo.error && renderNotice("danger", undo.error),
+    undo.error && renderNotice("danger", translateRepairError(undo.error)),
+    undo.state !== "aborted" && renderSkipNotice(undo),
     undo.blocked_shards.length > 0 &&
       undo.state !== "aborted" &&
       renderNotice(

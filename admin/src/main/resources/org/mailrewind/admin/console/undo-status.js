@@ -2,7 +2,14 @@
 
 /** @import { Tone } from "./components.js" */
 /** @import { Undo, UndoState } from "./types.js" */
-import { renderBadge, renderCard, renderEmptyState, renderLinkButton, renderProgressBar } from "./components.js";
+import {
+  renderBadge,
+  renderCard,
+  renderEmptyState,
+  renderLinkButton,
+  renderNotice,
+  renderProgressBar,
+} from "./components.js";
 import { dd, div, dl, dt, p, pre, span, strong } from "./dom.js";
 import { describeScope, formatCount, formatDuration, formatPercent, formatQuantity, formatTime } from "./format.js";
 import { describeRescanCounts, renderRescanProgress } from "./rescan.js";
@@ -22,6 +29,17 @@ export function renderUndoBadge(undo) {
   return undo.paused
     ? renderBadge("warning", `Undo ${undo.id} ${undo.state}, paused`)
     : renderBadge(STATE_TONES[undo.state], `Undo ${undo.id} ${undo.state}`);
+}
+
+/** @param {Undo} undo */
+export function renderSkipNotice({ id, skipped_mailboxes: skipped }) {
+  return (
+    skipped.length > 0 &&
+    renderNotice(
+      "warning",
+      `Undo ${id} skips ${formatQuantity(skipped.length, "mailbox", "mailboxes")}, whose mail is not repaired and is in none of the figures.`,
+    )
+  );
 }
 
 export function renderNoUndo() {
@@ -84,13 +102,20 @@ export function renderProgress(undo) {
   }
   const { mailboxes_done: done, mailboxes_total: total } = undo.verification ?? undo;
   const phase = undo.verification ? "Verification" : undo.state.startsWith("commit") ? "Cutover" : "Replay";
+  const isComplete = !undo.running && ["replayed", "committed"].includes(undo.state);
+  const skippedCount = undo.skipped_mailboxes.length;
+  const completion =
+    skippedCount === 0
+      ? "Complete"
+      : `Complete, except for ${formatQuantity(skippedCount, "skipped mailbox", "skipped mailboxes")}`;
+  const totalText = formatQuantity(total, "mailbox", "mailboxes");
   const details = [
-    `${formatCount(done)} of ${formatQuantity(total, "mailbox", "mailboxes")}`,
+    // The total of a finished step omits the skipped mailboxes.
+    isComplete && skippedCount > 0 ? totalText : `${formatCount(done)} of ${totalText}`,
     !undo.verification && `${undo.shards_done} of ${formatQuantity(undo.shards_total, "shard")}`,
     undo.running && undo.verbs_per_second > 0 && `${formatCount(undo.verbs_per_second)} verbs/s`,
     undo.seconds_left !== null && `about ${formatDuration(undo.seconds_left)} left`,
   ];
-  const isComplete = !undo.running && ["replayed", "committed"].includes(undo.state);
   const nodes = undo.nodes.toSorted((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
   return renderCard(
     `${phase} progress`,
@@ -99,7 +124,7 @@ export function renderProgress(undo) {
       isComplete ? "total-progress complete" : "total-progress",
       p(
         "row",
-        strong({}, isComplete ? "Complete" : formatPercent(done, total)),
+        strong({}, isComplete ? completion : formatPercent(done, total)),
         span("muted", details.filter(Boolean).join(" · ")),
       ),
       isComplete ? renderProgressBar(1, 1, phase) : renderProgressBar(done, total, phase),

@@ -21,6 +21,9 @@ export function renderClusterBadge(cluster) {
   if (cluster.healthy) {
     return renderBadge("success", "Cluster healthy");
   }
+  if (!cluster.serving && cluster.leaderless_shards.length === cluster.shard_count) {
+    return renderBadge("danger", "Cluster unavailable");
+  }
   return cluster.serving
     ? renderBadge("warning", "Cluster degraded")
     : renderBadge("danger", "Cluster partly unavailable");

@@ -163,7 +163,7 @@ class DeliveriesView {
       if (typeof selection === "number") {
         setRewindPoint(new Date(selection).toISOString().replace(".000", ""));
       } else {
-        updateDraft({ to: selection.point, ...selection.repair, isPrepared: true });
+        updateDraft({ to: selection.point, ...selection.repair, isPrepared: true, deselectedIds: [] });
       }
       this.#pointInput.value = getDraft().to;
       this.#update();
@@ -172,13 +172,15 @@ class DeliveriesView {
 
   #showUndoState() {
     const undo = getOpenUndo();
-    this.#pointRegion.update([state.undo === undefined, undo?.id], () => {
+    const isCommitting = undo?.state === "committing";
+    const nextStep = isCommitting ? "Its commit must finish" : "Commit or abort it";
+    this.#pointRegion.update([state.undo === undefined, undo?.id, isCommitting], () => {
       this.#pointInput.value = getDraft().to;
       this.#update();
       return undo
         ? renderNotice(
             "info",
-            span({}, `Undo ${undo.id} is open at ${undo.to}. Commit or abort it before you select another point.`),
+            span({}, `Undo ${undo.id} is open at ${undo.to}. ${nextStep} before you select another point.`),
             renderLinkButton("#commit", "Show undo", "small"),
           )
         : this.#pointForm;
@@ -202,12 +204,9 @@ class DeliveriesView {
     const error = this.#errors.counts ?? this.#errors.events;
     const message = error ? formatError(error) : null;
     this.#errorRegion.update(message, () => message && renderNotice("danger", message));
-    // The rows are not rendered again while they hold the keyboard focus.
-    if (!this.#eventRegion.element.contains(document.activeElement)) {
-      this.#eventRegion.update([this.#events, !this.#errors.events, series, getOpenUndo()?.id], () =>
-        this.#renderEvents(series),
-      );
-    }
+    this.#eventRegion.update([this.#events, !this.#errors.events, series, getOpenUndo()?.id], () =>
+      this.#renderEvents(series),
+    );
   }
 
   /** @param {import("./verdicts.js").Series[]} series */

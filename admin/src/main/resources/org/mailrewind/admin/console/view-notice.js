@@ -10,9 +10,10 @@ import {
   renderField,
   renderForm,
   renderLinkButton,
+  renderNotice,
   renderPageHeader,
 } from "./components.js";
-import { button, details, div, p, pre, summary, textarea } from "./dom.js";
+import { button, details, div, p, pre, setContents, summary, textarea } from "./dom.js";
 
 /** @param {Record<string, string>} query */
 export async function renderNoticePreview(query) {
@@ -45,9 +46,9 @@ function renderScopeChoice({ wordings }) {
  * @param {NoticeSettings} settings
  * @param {{domain: string, undo: string}} scope
  * @param {boolean} readOnly
- * @param {() => Promise<void>} reload
+ * @param {() => Promise<void>} onSaved
  */
-function renderWordingForm(settings, scope, readOnly, reload) {
+function renderWordingForm(settings, scope, readOnly, onSaved) {
   // The URL parser gives a domain in the lower-case ASCII form that the API lists.
   const name = scope.undo || (scope.domain ? new URL(`http://${scope.domain}`).hostname : null);
   const wording = settings.wordings.find((candidate) => candidate.name === name);
@@ -67,7 +68,7 @@ function renderWordingForm(settings, scope, readOnly, reload) {
       text: text.value.trim() || null,
       phrases: Object.fromEntries(phrases.map((phrase) => [phrase.name, phrase.value.trim() || null])),
     });
-    await reload();
+    await onSaved();
   }
   return renderCard(
     `Wording for ${name ?? "the cluster"}`,
@@ -92,6 +93,13 @@ function renderWordingForm(settings, scope, readOnly, reload) {
 export function renderNoticeView({ parameters, readOnly }) {
   const scope = { domain: parameters.get("domain") ?? "", undo: parameters.get("undo") ?? "" };
   const loader = createLoader();
+  const confirmation = div("stack");
+  loader.element.addEventListener("input", () => setContents(confirmation));
+
+  async function showSaved() {
+    await reload();
+    setContents(confirmation, renderNotice("success", "The wording is saved."));
+  }
 
   /** @returns {Promise<void>} */
   function reload() {
@@ -103,10 +111,14 @@ export function renderNoticeView({ parameters, readOnly }) {
       const title = undo ? `As saved, with the wording of undo ${undo.name} on top` : "As saved";
       return [
         renderScopeChoice(settings),
-        div("columns", renderWordingForm(settings, scope, readOnly, reload), renderCard(title, null, preview)),
+        div("columns", renderWordingForm(settings, scope, readOnly, showSaved), renderCard(title, null, preview)),
       ];
     });
   }
   void reload();
-  return [renderPageHeader("Notice", "The email that tells each user what an undo changed."), loader.element];
+  return [
+    renderPageHeader("Notice", "The email that tells each user what an undo changed."),
+    confirmation,
+    loader.element,
+  ];
 }

@@ -58,7 +58,7 @@ function renderMailboxes(undo, report, parameters) {
       const result = await getJson("/undo/inspect", { id: undo.id, mailbox });
       return div(
         "stack",
-        renderInspection(result),
+        renderInspection(result, report.most_changed.find(({ address }) => address === result.mailbox)?.changes),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
         undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(mailbox),
       );
@@ -83,7 +83,11 @@ function renderMailboxes(undo, report, parameters) {
         ? renderEmptyState("None", "No mailbox changes.")
         : renderTable(report.most_changed, [
             ["Mailbox", ({ address }) => button({ class: "link", onclick: () => selectMailbox(address) }, address)],
-            ["Changes", ({ changes }) => formatCount(changes), "number"],
+            [
+              undo.state === "committed" ? "Changes" : "Changes at the replay",
+              ({ changes }) => formatCount(changes),
+              "number",
+            ],
           ]),
     ),
     renderCard(
@@ -120,7 +124,10 @@ async function renderReport(undo, parameters) {
         "Totals by change and reason",
         null,
         report.totals.length === 0
-          ? renderEmptyState("No message changes", "The repaired timeline equals the present one.")
+          ? renderEmptyState(
+              "No message changes",
+              "In the replayed mailboxes, the repaired timeline equals the present one.",
+            )
           : renderTable(
               report.totals.toSorted((left, right) => right.count - left.count),
               [

@@ -25,13 +25,14 @@ import {
   discardDraft,
   discardNewDraft,
   getDraft,
+  isRepairEmpty,
   recordSentRepair,
   replacesFilter,
   setPendingRun,
   setRewindPoint,
   updateDraft,
 } from "./draft.js";
-import { describeOperationEffect, describeUndoEffect, fetchHistory, findPointTimeMs, listEvents } from "./events.js";
+import { describeOperationEffect, describeUndoEffect, dropRedundantSince, fetchHistory } from "./events.js";
 import { formatTime } from "./format.js";
 import { changeUndo, getOpenUndo, state, watchState } from "./monitor.js";
 import { createFilterRepair, findActiveVersion } from "./repair-filter.js";
@@ -142,6 +143,26 @@ function renderCurrentCancellations(history, signal) {
   return region.element;
 }
 
+/** Returns the notice of the cancellations that a new rewind point has dropped. Call `refresh` after each edit. */
+function createDeselectionNotice() {
+  const region = createRegion();
+  function refresh() {
+    const { deselectedIds = [], cancelOperations, revertUndos } = getDraft();
+    const ids = deselectedIds.filter((id) => ![...cancelOperations, ...revertUndos].includes(id)).join(", ");
+    region.update(
+      ids,
+      () =>
+        ids !== "" &&
+        renderNotice(
+          "warning",
+          `The new rewind point has deselected ${ids}. To undo it, select it again under Cancel and revert.`,
+        ),
+    );
+  }
+  refresh();
+  return { element: region.element, refresh };
+}
+
 /** @param {Undo | null} undo */
 function renderScope(undo) {
   const isFixed = undo !== null;
@@ -173,6 +194,11 @@ async function startReplay(undo, source, overridesLaterFilters) {
   if (draft.to === "") {
     throw new Error("The rewind point is empty. Select one under Deliveries, or type it under Range and scope.");
   }
+  if (isRepairEmpty(draft)) {
+    throw new Error(
+      "The repair is empty, so it would change nothing. Replace the filter, rescan, or select something under Cancel and revert.",
+    );
+  }
   const repair = { ...buildRepairRequest(draft), override_later_filters: overridesLaterFilters || null };
   if (undo) {
     recordSentRepair(await changeUndo("repair", undo, repair));
@@ -192,16 +218,16 @@ async function startReplay(undo, source, overridesLaterFilters) {
  * @param {unknown} error
  */
 function findReplacementPoint(error) {
-  return error instanceof ApiError && error.status === 409 && error.message.includes("--override-later-filters")
-    ? /--until (filter:\d+)/.exec(error.message)?.[1]
+  return error instanceof ApiError && error.status === 409 && error.apiMessage.includes("--override-later-filters")
+    ? /--until (filter:\d+)/.exec(error.apiMessage)?.[1]
     : undefined;
 }
 
 /** @param {ViewContext} context */
 export function renderRepairView({ signal, readOnly }) {
   const actions = div("row");
-  const body = createRegion();
   const errorOutput = div("stack");
+  const body = createRegion({ class: "stack", oninput: () => setContents(errorOutput) });
   const options = { readOnly, errorOutput };
   let reloadCount = 0;
 
@@ -221,12 +247,7 @@ export function renderRepairView({ signal, readOnly }) {
         );
       }
     }
-    const { to, since } = getDraft();
-    const rewindMs = since === "" ? NaN : findPointTimeMs(to, listEvents(await fetchHistory()));
-    if (!Number.isNaN(rewindMs) && formatTime(rewindMs) === since) {
-      // A displayed time is the start of its second, which can precede the rewind point.
-      updateDraft({ since: "" });
-    }
+    await dropRedundantSince();
     if (!filter.element.isConnected) {
       throw new Error("The undo changed meanwhile. Check the repair, and replay again.");
     }
@@ -304,9 +325,15 @@ export function renderRepairView({ signal, readOnly }) {
           ),
         );
       }
+      const deselection = createDeselectionNotice();
+      const refreshDependents = () => {
+        deselection.refresh();
+        filter.refresh();
+      };
       return [
+        deselection.element,
         div(
-          { class: "columns", oninput: filter.refresh },
+          { class: "columns", oninput: refreshDependents },
           renderScope(undo),
           renderCurrentCancellations(history, signal),
         ),

@@ -19,7 +19,7 @@ import { addTimeZone, formatQuantity, formatTime } from "./format.js";
 
 const CRITERIA = [
   { name: "recipient", title: "Recipient", placeholder: "user@example.org" },
-  { name: "sender", title: "Sender", placeholder: "From or envelope" },
+  { name: "sender", title: "Sender", placeholder: "Address, name or domain" },
   { name: "message_id", title: "Message-ID", placeholder: "Any" },
   { name: "since", title: "Since", placeholder: "6h, or a time" },
   { name: "until", title: "Until", placeholder: "Now" },
@@ -79,7 +79,10 @@ async function searchMessages(query) {
     until: addTimeZone(query.until ?? ""),
   });
   if (messages.length === 0) {
-    return renderEmptyState("No delivery matches", "Only deliveries within the retention window can be traced.");
+    return renderEmptyState(
+      "No delivery matches",
+      "A recipient or a Message-ID must be complete. Only deliveries within the retention window can be traced.",
+    );
   }
   return [
     div(

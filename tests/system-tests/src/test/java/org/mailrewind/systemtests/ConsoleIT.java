@@ -186,7 +186,7 @@ class ConsoleIT {
         browser.clickElement("label", "Rescan the deliveries");
         browser.replaceValue("rescanIf", "misspelled");
         browser.clickElement("button", "Replay and preview");
-        browser.waitForText("[role='alert']", "rescan_if is not a Sieve test");
+        browser.waitForText("[role='alert']", "The rescan condition is not a Sieve test");
         assertThat(getUndoState()).isEqualTo("replayed");
     }
 
@@ -359,7 +359,7 @@ class ConsoleIT {
         browser.clickElement("a", "Revise repair");
         browser.replaceValue("filter", "keep; # second");
         for (String view : List.of("Preview", "Commit")) {
-            showView(view);
+            browser.showView(view);
             browser.waitForText(".notice", "Your draft differs");
             browser.waitForText(".script", "# first");
         }
@@ -367,12 +367,12 @@ class ConsoleIT {
         CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile("keep; # theirs"));
         CLUSTER.run("undo", "replay");
         for (String view : List.of("Commit", "Preview")) {
-            showView(view);
+            browser.showView(view);
             browser.waitForText(".notice", "changed elsewhere");
             browser.waitForText(".script", "# theirs");
         }
         browser.saveScreenshot("revised");
-        showView("Repair");
+        browser.showView("Repair");
         assertThat(browser.getValue("filter")).isEqualTo("keep; # second");
 
         CLUSTER.run("undo", "abort");
@@ -461,7 +461,7 @@ class ConsoleIT {
         String tagged = CLUSTER.takeUnusedMailbox().replace("@", "+shop@");
         CLUSTER.deliverRaw(tagged, "From: Shop <News@shop.example>\r\nSubject: traced\r\n\r\nText\r\n");
         signIn("admin.token");
-        showView("Message trace");
+        browser.showView("Message trace");
         browser.replaceValue("recipient", tagged);
         browser.replaceValue("sender", "Shop <news@shop.example>", Keys.ENTER);
         String time = browser.getElement(".trace summary span").getText();
@@ -478,7 +478,7 @@ class ConsoleIT {
     void marksFiguresAsStaleAndLinksToOtherNodesWhenItsNodeStops() throws Exception {
         browser.openConsole(CLUSTER, "storage3");
         browser.signIn(CLUSTER, "admin.token");
-        showView("Cluster");
+        browser.showView("Cluster");
         browser.waitForText(".statistic", "Storage nodes up\n3 of 3");
         CLUSTER.killNode("storage3");
         try {
@@ -511,9 +511,9 @@ class ConsoleIT {
     void showsWhyAnOversizedMailboxIsNotRepaired() throws Exception {
         openReplayedUndo();
         signIn("admin.token");
-        showView("Commit");
+        browser.showView("Commit");
 
-        overrideUndoStatus(
+        browser.overrideUndoStatus(
                 Map.of("oversized_mailboxes", List.of(Map.of("address", "ann@example.com", "error", "the reason"))));
 
         browser.waitForText("[aria-label='Too large, and not repaired'] tr", "ann@example.com the reason");
@@ -531,9 +531,9 @@ class ConsoleIT {
         JsonNode expectedNotice = CLUSTER.run("undo", "abort").path("notice");
         assertThat(expectedNotice.toString()).contains("Büro", "Von");
         signIn("admin.token");
-        showView("Commit");
+        browser.showView("Commit");
 
-        overrideUndoStatus(failure);
+        browser.overrideUndoStatus(failure);
         browser.waitForText("[aria-label='Failed mailboxes'] tr", address + " unreadable");
         browser.saveScreenshot("failed");
         browser.clickElement("button", "Retry");
@@ -549,7 +549,7 @@ class ConsoleIT {
         browser.clickElement("button", "Commit…");
         browser.clickElement("dialog button", "Commit");
         browser.waitForText(".notice", "is committed");
-        overrideUndoStatus(Map.of(
+        browser.overrideUndoStatus(Map.of(
                 "verification",
                 Map.of(
                         "state",
@@ -620,7 +620,7 @@ class ConsoleIT {
         openReplayedUndo();
         browser.waitForText(".notice", "which has another scope");
         assertThat(browser.listTexts(".notice button")).doesNotContain("Use my draft for it");
-        showView("Commit");
+        browser.showView("Commit");
 
         CLUSTER.run("undo", "abort");
         openReplayedUndo();
@@ -636,10 +636,10 @@ class ConsoleIT {
         signIn("admin.token");
         browser.waitForText("td", point.replace("filter:", "Filter v"));
         String filterTime = browser.getElement("tbody td").getText();
-        showView("Message trace");
+        browser.showView("Message trace");
         browser.replaceValue("recipient", address, Keys.ENTER);
         String deliveryTime = browser.getElement(".trace summary span").getText();
-        showView("Deliveries");
+        browser.showView("Deliveries");
         browser.replaceValue("to", point, Keys.ENTER);
         browser.replaceValue("filter", "keep; # bounded");
         browser.replaceValue("since", filterTime);
@@ -668,7 +668,7 @@ class ConsoleIT {
         String undo = runUndo(CLUSTER.createSnapshot(), "--mailbox", CLUSTER.takeUnusedMailbox());
         signIn("admin.token");
         browser.clickElement("button[aria-label$='Undo " + undo + "']", "Revert");
-        showView("Repair");
+        browser.showView("Repair");
         browser.getElement(".choices input:checked");
         browser.replaceValue("to", "1m");
         browser.getDriver().navigate().refresh();
@@ -723,7 +723,7 @@ class ConsoleIT {
         browser.signIn(CLUSTER, "admin.token");
 
         browser.waitForText("main", "Purge or mailbox deletion; the cancellation by " + undoId + " skipped mailboxes");
-        showView("Cluster");
+        browser.showView("Cluster");
         browser.waitForText("tr", "143 –");
     }
 
@@ -731,7 +731,7 @@ class ConsoleIT {
     void latencyIsUnknownWithoutAFrontend() throws Exception {
         openReplayedUndo();
         signIn("admin.token");
-        showView("Commit");
+        browser.showView("Commit");
         CLUSTER.deliver(CLUSTER.takeUnusedMailbox(), "timed");
         browser.waitForText("[aria-label='Client latency']", "p99");
         CLUSTER.killNode("frontend1");
@@ -744,17 +744,6 @@ class ConsoleIT {
         }
     }
 
-    /** A healthy cluster fails no mailbox, so this adds {@code fields} to the polled status until the page reloads. */
-    private void overrideUndoStatus(Map<String, Object> fields) {
-        browser.getDriver().executeScript("""
-                const [fields, originalFetch] = [arguments[0], fetch];
-                window.fetch = async (url, options) => {
-                  const response = await originalFetch(url, options);
-                  return url === "api/v1/undo?" ? Response.json({ ...(await response.json()), ...fields }) : response;
-                };
-                """, fields);
-    }
-
     private void signIn(String tokenFile) throws IOException {
         browser.openConsole(CLUSTER, "storage1");
         browser.signIn(CLUSTER, tokenFile);
@@ -763,11 +752,6 @@ class ConsoleIT {
     private void openRepair(String point) throws IOException {
         signIn("admin.token");
         browser.replaceValue("to", point, Keys.ENTER);
-    }
-
-    private void showView(String title) {
-        browser.clickElement("nav a", title);
-        browser.waitForText("h1", title);
     }
 
     private static String purgeInbox(String address) throws IOException {
