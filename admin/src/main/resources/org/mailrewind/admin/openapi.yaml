@@ -240,9 +240,11 @@ paths:
       responses: {"200": {description: OK, content: {message/rfc822: {}}}}
   /api/v1/aliases/{alias}:
     put:
-      summary: Deliver an address to a mailbox
+      summary: Deliver an address to a mailbox. An address with * gets 400.
+      parameters:
+        - {name: replace, in: query, schema: {type: boolean, default: true}, description: "If false, an alias that has another mailbox gets 409"}
       requestBody: {content: {application/json: {schema: {required: [mailbox], properties: {mailbox: {type: string}}}}}}
-      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}}}}}}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}, previous_mailbox: {type: [string, "null"]}}}}}}}
     delete:
       summary: Remove an alias. An unknown alias gets 404.
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}}}}}}}
@@ -273,6 +275,7 @@ paths:
                       mailbox: {type: [string, "null"]}
                       folder: {type: string}
                       received_before: {type: [string, "null"]}
+                      folder_exists: {type: boolean, description: False if none of the selected mailboxes has the folder}
                       messages_matched: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/operations:
@@ -392,7 +395,7 @@ paths:
       summary: Find deliveries and what happened to them, newest first
       parameters:
         - {name: message_id, in: query, schema: {type: string}}
-        - {name: sender, in: query, schema: {type: string}, description: The envelope sender or the From address}
+        - {name: sender, in: query, schema: {type: string}, description: "The envelope sender or the From address, or part of a name or domain"}
         - {name: recipient, in: query, schema: {type: string}, description: "Selects the mailbox that receives this address, which may be an alias or have a +tag"}
         - {name: since, in: query, schema: {type: string}, description: A time or a duration ago}
         - {name: until, in: query, schema: {type: string}}
@@ -535,6 +538,7 @@ paths:
                   changes: {type: array}
                   folders: {type: array}
                   unchanged: {$ref: "#/components/schemas/UnchangedEmails"}
+                  skipped: {const: true, description: Present if the undo skips this mailbox}
                   snapshot: {$ref: "#/components/schemas/Timeline"}
                   live: {$ref: "#/components/schemas/Timeline"}
                   repaired: {$ref: "#/components/schemas/Timeline"}
@@ -821,6 +825,7 @@ components:
         changes_total: {type: integer}
         compensations: {type: integer}
         folder_changes: {type: integer}
+        skipped_mailboxes: {type: array, items: {type: string}}
         oversized_mailboxes:
           type: array
           description: Skipped without a request, because their replay exceeds a limit of size or memory

@@ -23,7 +23,7 @@ public record StoredOperation(
         return started ? this : new StoredOperation(removedCount, true, position, false, firstRequest);
     }
 
-    public StoredOperation addRemoved(int count) {
+    public StoredOperation addRemoved(long count) {
         return new StoredOperation(removedCount + count, started, startPosition, finished, request);
     }
 

@@ -11,6 +11,7 @@ import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Durations;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.sieve.SieveScript;
@@ -47,6 +48,14 @@ final class Arguments {
                                 name, text, ", a duration ago such as 6h, snapshot:NAME or filter:VERSION")));
         }
         return point.build();
+    }
+
+    /** Parses the field {@code until}. Its time belongs to the range once every node can resolve it so. */
+    static Point parseRangeEnd(String text, long nowMs, FeatureLevel level) {
+        Point point = parsePoint("until", text, nowMs);
+        return point.toBuilder()
+                .setIncludesTime(point.hasTimeMs() && level.isAtLeast(FeatureLevel.RELEASE_0_4))
+                .build();
     }
 
     /** Parses a number from 1 up, with or without {@code prefix}. */

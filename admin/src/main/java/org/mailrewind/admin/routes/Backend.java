@@ -139,13 +139,17 @@ public final class Backend {
         return withdraws;
     }
 
+    FeatureLevel getFeatureLevel() {
+        return Topologies.getFeatureLevel(getTopology());
+    }
+
     /** Returns whether every node has left release 0.1.0. */
     boolean isUpgraded() {
-        return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2);
+        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
     }
 
     boolean hasReachedLevel3() {
-        return Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3);
+        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }
 
     /** Refuses {@code feature} as retryable until every node has left release 0.1.0. */
@@ -157,7 +161,7 @@ public final class Backend {
 
     /** Refuses {@code feature} as retryable until the cluster has reached this release's feature level. */
     void checkUpgradeFinished(String feature) {
-        if (Topologies.getFeatureLevel(getTopology()) != FeatureLevel.LATEST) {
+        if (getFeatureLevel() != FeatureLevel.LATEST) {
             throw new UnavailableException(FeatureLevel.describeUpgradeRefusal(feature), false);
         }
     }
@@ -165,7 +169,7 @@ public final class Backend {
     /** Refuses a script that a node could not compile, also after it has gone back to its earlier release. */
     void checkFilterAvailable(Request request, String source) throws InterruptedException {
         FeatureLevel level = Arguments.compileFilter(source).getRequiredLevel();
-        if (!Topologies.getFeatureLevel(getTopology()).isAtLeast(level)) {
+        if (!getFeatureLevel().isAtLeast(level)) {
             String requirement = level == FeatureLevel.RELEASE_0_3
                     ? "regex needs release 0.3.0"
                     : "variables, spamtest and duplicate need release 0.2.0";

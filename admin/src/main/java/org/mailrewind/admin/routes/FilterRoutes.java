@@ -114,7 +114,8 @@ public record FilterRoutes(Backend backend) {
                 .setSource(source)
                 .setSince(Arguments.parsePoint("since", fields.getText("since"), nowMs))
                 .setScope(UndoRoutes.parseScope(backend, fields));
-        fields.findText("until").ifPresent(text -> test.setUntil(Arguments.parsePoint("until", text, nowMs)));
+        fields.findText("until")
+                .ifPresent(text -> test.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));
         fields.findText("to").ifPresent(text -> test.setRewindPoint(Arguments.parsePoint("to", text, nowMs)));
         boolean limited =
                 test.hasUntil() || test.hasRewindPoint() || !test.getScope().equals(UndoScope.getDefaultInstance());

@@ -37,6 +37,7 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.PasswordHashes;
 
 /** Accounts, aliases and histories. These go to the shards directly, where a repeated request has no effect. */
@@ -333,8 +334,36 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode setAlias(Request request) throws InterruptedException {
         String mailbox = resolveAddress(backend, request.readFields("mailbox").getText("mailbox"));
-        backend.checkPrecondition(request, () -> checkActiveMailbox(backend, mailbox));
-        return storeAlias(request, mailbox).put("mailbox", mailbox);
+        String alias = resolveAddress(backend, request.getPathParameter("alias"));
+        if (alias.contains("*")) {
+            throw ApiException.invalid("the alias " + alias
+                    + " would match no other address, because * is not a wildcard; add an alias for each address");
+        }
+        String replace = request.findParameter("replace").orElse("true");
+        if (!replace.matches("true|false")) {
+            throw ApiException.invalid("replace must be true or false, not '" + replace + "'");
+        }
+        boolean keepsExisting = replace.equals("false");
+        String previousMailbox = findAccount(backend, alias)
+                .map(Account::getAliasOf)
+                .filter(target -> !target.equals(mailbox))
+                .orElse("");
+        backend.checkPrecondition(request, () -> {
+            checkActiveMailbox(backend, mailbox);
+            if (keepsExisting && !previousMailbox.isEmpty()) {
+                throw new RefusedException(
+                        FailureCode.FAILURE_CODE_ALREADY_EXISTS,
+                        "mail for " + alias + " already goes to " + previousMailbox
+                                + "; `alias add --replace` sends it to " + mailbox + " instead");
+            }
+        });
+        // The shard repeats the check, which decides between concurrent requests.
+        return storeAlias(
+                        request,
+                        mailbox,
+                        keepsExisting && backend.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4))
+                .put("mailbox", mailbox)
+                .put("previous_mailbox", Json.toNullIfEmpty(previousMailbox));
     }
 
     private JsonNode removeAlias(Request request) throws InterruptedException {
@@ -353,10 +382,10 @@ public record MailboxRoutes(Backend backend) {
                 }
             });
         }
-        return storeAlias(request, "");
+        return storeAlias(request, "", false);
     }
 
-    private ObjectNode storeAlias(Request request, String mailbox) throws InterruptedException {
+    private ObjectNode storeAlias(Request request, String mailbox, boolean keepsExisting) throws InterruptedException {
         String alias = resolveAddress(backend, request.getPathParameter("alias"));
         backend.recordAction(
                 request, mailbox.isEmpty() ? "alias remove" : "alias set", (alias + " " + mailbox).strip());
@@ -364,7 +393,10 @@ public record MailboxRoutes(Backend backend) {
                 request,
                 alias,
                 ControlRequest.newBuilder()
-                        .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(mailbox)));
+                        .setSetAlias(SetAlias.newBuilder()
+                                .setAlias(alias)
+                                .setMailbox(mailbox)
+                                .setKeepsExisting(keepsExisting)));
         return Json.createObject().put("alias", alias);
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,18 +88,23 @@ public record OperationRoutes(Backend backend) {
     }
 
     private JsonNode previewPurge(PurgeRequest purge) {
+        AtomicBoolean folderExists = new AtomicBoolean();
         LongAdder matchedCount = new LongAdder();
         backend.scanShards(
                 purge.getAddress().isEmpty()
                         ? IntStream.range(0, backend.getShardCount())
                         : IntStream.of(backend.findShard(purge.getAddress())),
                 ControlRequest.newBuilder().setPreviewPurge(purge),
-                page -> matchedCount.add(page.getCount()));
+                page -> {
+                    matchedCount.add(page.getCount());
+                    folderExists.compareAndSet(false, !page.getLacksFolder());
+                });
         return Json.createObject()
                 .put("dry_run", true)
                 .put("mailbox", Json.toNullIfEmpty(purge.getAddress()))
                 .put("folder", purge.getFolder())
                 .put("received_before", formatAgeLimit(purge))
+                .put("folder_exists", folderExists.get())
                 .put("messages_matched", matchedCount.sum());
     }
 

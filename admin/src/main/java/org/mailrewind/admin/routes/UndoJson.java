@@ -76,12 +76,17 @@ final class UndoJson {
         json.set("notice", undo.hasNotice() ? NoticeRoutes.describeWording(undo.getNotice()) : null);
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
-        List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
-        skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
-        json.set("skipped_mailboxes", Json.toArray(skipped));
+        json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         addProgress(json, undo);
         return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
+    }
+
+    /** Omits the mailboxes that were cut over before their skip arrived. */
+    static List<String> listSkippedAddresses(Undo undo) {
+        List<String> skipped = new ArrayList<>(undo.getSkippedAddressesList());
+        skipped.removeAll(undo.getSummary().getLateSkipAddressesList());
+        return skipped;
     }
 
     static ObjectNode describeReport(Undo undo) {
@@ -102,6 +107,7 @@ final class UndoJson {
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
+        json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
@@ -187,13 +193,19 @@ final class UndoJson {
                 error -> Json.createObject().put("address", error.getAddress()).put("error", error.getMessage()));
     }
 
-    /** Replay starts with the longest histories, so verbs predict the time better than mailboxes do. */
+    /**
+     * Returns the lower of two upper estimates. That by mailboxes is high early, because a step starts with the longest
+     * histories. That by verbs is high late, because their total includes cutovers and mailboxes that need no work.
+     */
     private static @Nullable Double estimateSecondsLeft(StepSummary step) {
         long verbsDone = step.getTotals().getVerbsReplayed();
         if (verbsDone == 0) {
             return null;
         }
-        return Math.rint(step.getElapsedMs() / 100.0 * Math.max(0, step.getVerbsTotal() - verbsDone) / verbsDone) / 10;
+        double remainingByVerbs = (double) Math.max(0, step.getVerbsTotal() - verbsDone) / verbsDone;
+        double remainingByMailboxes = (double) Math.max(0, step.getMailboxesTotal() - step.getMailboxesDone())
+                / Math.max(1, step.getMailboxesDone() - step.getMailboxesDormant());
+        return Math.rint(step.getElapsedMs() / 100.0 * Math.min(remainingByVerbs, remainingByMailboxes)) / 10;
     }
 
     private ObjectNode describeNode(NodeProgress node) {

@@ -99,6 +99,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
         Repair repair = parseRepair(fields, backend.getTimeMs());
         backend.checkFilterAvailable(request, repair.getFilterSource());
         checkTimesUsable(repair.getSince(), repair.getUntil());
+        UndoScope scope = States.findOpenUndo(backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)))
+                .orElse(Undo.getDefaultInstance())
+                .getScope();
+        backend.checkPrecondition(request, () -> RepairScopes.checkOverlap(backend, repair, scope));
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
         NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
@@ -155,6 +159,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 open.getRepair().getUntil());
         backend.checkPrecondition(request, () -> {
             checkScope(backend, open.getScope());
+            RepairScopes.checkOverlap(backend, open.getRepair(), open.getScope());
             try {
                 checkRetained(open.getRewindPoint(), open.getScope());
             } catch (RefusedException refusal) {
@@ -282,7 +287,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
-        fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parsePoint("until", text, nowMs)));
+        fields.findText("until")
+                .ifPresent(text -> repair.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));
         Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);
         if (fields.getBoolean("rescan", condition.isPresent())) {
             if (!hasScanner) {
@@ -337,17 +343,23 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     private JsonNode getReport(Request request) throws InterruptedException {
         Undo undo = getReplayedUndo(request);
         return request.findParameter("mailbox").isPresent()
-                ? UndoJson.describeMailbox(fetchMailboxView(request, undo, false))
+                ? markIfSkipped(UndoJson.describeMailbox(fetchMailboxView(request, undo, false)), request, undo)
                 : UndoJson.describeReport(undo);
     }
 
     private JsonNode inspectMailbox(Request request) throws InterruptedException {
-        UndoMailboxView view = fetchMailboxView(request, getUndo(request), true);
-        ObjectNode json = UndoJson.describeMailbox(view)
+        Undo undo = getUndo(request);
+        UndoMailboxView view = fetchMailboxView(request, undo, true);
+        ObjectNode json = markIfSkipped(UndoJson.describeMailbox(view), request, undo)
                 .put("mailbox", MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox")));
         json.set("snapshot", Json.toArray(view.getSnapshotList(), MailJson::describeTimelineFolder));
         json.set("live", Json.toArray(view.getLiveList(), MailJson::describeTimelineFolder));
         return json.set("repaired", Json.toArray(view.getRepairedList(), MailJson::describeTimelineFolder));
+    }
+
+    private ObjectNode markIfSkipped(ObjectNode mailbox, Request request, Undo undo) {
+        String address = MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox"));
+        return UndoJson.listSkippedAddresses(undo).contains(address) ? mailbox.put("skipped", true) : mailbox;
     }
 
     private UndoMailboxView fetchMailboxView(Request request, Undo undo, boolean includeTimelines) {

@@ -66,6 +66,11 @@ function renderTimeline(title, folders, changedIds, changeClass) {
   );
 }
 
+/** @param {string} mailbox */
+export function renderSkippedMailbox(mailbox) {
+  return renderNotice("warning", `The undo skips ${mailbox}, so its mail is not repaired.`);
+}
+
 /**
  * @param {Inspection} inspection
  * @param {number | undefined} replayedChangeCount the mailbox's count in the report, if it is listed there
@@ -73,7 +78,7 @@ function renderTimeline(title, folders, changedIds, changeClass) {
 export function renderInspection({ mailbox, skipped, changes, folders, live, repaired }, replayedChangeCount) {
   const changedIds = new Set(changes.map((change) => change.email_id));
   return [
-    skipped && renderNotice("warning", `The undo skips ${mailbox}, so its mail is not repaired.`),
+    skipped && renderSkippedMailbox(mailbox),
     replayedChangeCount !== undefined &&
       replayedChangeCount !== changes.length &&
       renderNotice(

@@ -19,7 +19,7 @@ import { button, createRegion, details, div, summary as disclosureTitle } from "
 import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
-import { CHANGE_COLUMNS, renderInspection } from "./preview-mailbox.js";
+import { CHANGE_COLUMNS, renderInspection, renderSkippedMailbox } from "./preview-mailbox.js";
 import { renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
@@ -54,6 +54,10 @@ function renderMailboxes(undo, report, parameters) {
   function inspectMailbox(mailbox) {
     addressInput.value = mailbox;
     void inspection.load(async () => {
+      // The inspection of a skipped mailbox can fail as its replay did.
+      if (undo.skipped_mailboxes.includes(mailbox.toLowerCase())) {
+        return renderSkippedMailbox(mailbox);
+      }
       /** @type {Inspection} */
       const result = await getJson("/undo/inspect", { id: undo.id, mailbox });
       return div(
@@ -83,11 +87,7 @@ function renderMailboxes(undo, report, parameters) {
         ? renderEmptyState("None", "No mailbox changes.")
         : renderTable(report.most_changed, [
             ["Mailbox", ({ address }) => button({ class: "link", onclick: () => selectMailbox(address) }, address)],
-            [
-              undo.state === "committed" ? "Changes" : "Changes at the replay",
-              ({ changes }) => formatCount(changes),
-              "number",
-            ],
+            [undo.state === "committed" ? "Changes" : "At replay", ({ changes }) => formatCount(changes), "number"],
           ]),
     ),
     renderCard(

@@ -7,9 +7,41 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.UndoMailboxView;
+import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoState;
 
 class UndoJsonTest {
+    /** The step has run for 100 s, and replayed 1,000 verbs. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # The commit's own cutovers have doubled the verb total.
+            2000, 990,   0,   1.0
+            # The longest histories came first.
+            1250,  10,   0,  25.0
+            # Most mailboxes needed no work.
+            9000, 950, 900, 100.0
+            """)
+    void estimateFollowsTheRemainingWork(long verbsTotal, long doneCount, long dormantCount, double expectedSeconds) {
+        Undo.Builder undo =
+                Undo.newBuilder().setState(UndoState.UNDO_STATE_COMMITTING).setStepPending(true);
+        undo.getSummaryBuilder()
+                .setElapsedMs(100_000)
+                .setVerbsTotal(verbsTotal)
+                .setMailboxesTotal(1000)
+                .setMailboxesDone(doneCount)
+                .setMailboxesDormant(dormantCount)
+                .getTotalsBuilder()
+                .setVerbsReplayed(1000);
+
+        JsonNode status = new UndoJson(Topology.getDefaultInstance(), 0).describeStatus(undo.build());
+
+        assertThat(status.required("seconds_left").asDouble()).isEqualTo(expectedSeconds);
+    }
+
     @Test
     void mailboxReportMayExceedTheLimitsOfARequestBody() throws IOException {
         String changes = String.join(",\r\n", Collections.nCopies(100_000, "{\"subject\": \"Grüße ]\"}"));

@@ -9,6 +9,7 @@ import java.io.IOException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "alias", description = "Deliver further addresses to a mailbox.")
@@ -16,15 +17,26 @@ final class AliasCommands extends BaseCommand {
     @Command(name = "add", description = "Deliver the mail for ALIAS to MAILBOX.")
     void addAlias(
             @Parameters(paramLabel = "ALIAS", description = "The new address.") String alias,
-            @Parameters(paramLabel = "MAILBOX", description = "An existing mailbox.") String mailbox)
+            @Parameters(paramLabel = "MAILBOX", description = "An existing mailbox.") String mailbox,
+            @Option(
+                            names = "--replace",
+                            description =
+                                    "Change an alias that has another mailbox, which then gets no more of its mail.")
+                    boolean replaces)
             throws IOException, InterruptedException {
+        JsonNode result = getClient()
+                .send(
+                        "PUT",
+                        Resource.of("aliases", alias).with("replace", replaces),
+                        Json.createObject().put("mailbox", mailbox));
         printResult(
-                getClient()
-                        .send(
-                                "PUT",
-                                Resource.of("aliases", alias),
-                                Json.createObject().put("mailbox", mailbox)),
-                "Mail for " + alias + " now goes to " + mailbox + ".");
+                result,
+                "Mail for " + alias + " now goes to " + mailbox
+                        + (result.hasNonNull("previous_mailbox")
+                                ? " instead of "
+                                        + result.path("previous_mailbox").asText()
+                                : "")
+                        + ".");
     }
 
     @Command(name = "remove", description = "Stop accepting mail for ALIAS.")

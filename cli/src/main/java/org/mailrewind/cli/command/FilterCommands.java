@@ -68,7 +68,11 @@ final class FilterCommands extends BaseCommand {
                             defaultValue = "1h",
                             description = "The first delivery to test. Default: ${DEFAULT-VALUE}.")
                     String since,
-            @Option(names = "--until", paramLabel = "POINT", description = "Where the test ends. Default: now.")
+            @Option(
+                            names = "--until",
+                            paramLabel = "POINT",
+                            description =
+                                    "Where the test ends. A delivery at exactly that time is included. Default: now.")
                     @Nullable
                     String until,
             @Option(names = "--mailbox", paramLabel = "ADDRESS", description = "Test only this mailbox. Repeatable.")

@@ -34,6 +34,7 @@ import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.security.PasswdFile;
 import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.server.config.ByteSize;
@@ -223,7 +224,7 @@ final class MailboxCommands extends BaseCommand {
     @Command(name = "delete", description = "Delete a mailbox. An undo can restore it within the retention window.")
     int deleteMailbox(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
             throws IOException, InterruptedException {
-        return finishOperation(getClient().delete(Resource.of("mailboxes", address)));
+        return printOperation(waitForOperation(getClient().delete(Resource.of("mailboxes", address))));
     }
 
     @Command(
@@ -254,13 +255,33 @@ final class MailboxCommands extends BaseCommand {
         getClient().waitForUpgrade("purge");
         if (dryRun) {
             printResult(
-                    getClient().post(Resource.of("purges"), body.put("dry_run", true)),
+                    previewPurge(body),
                     result -> "The purge would remove "
                             + formatCount(result.path("messages_matched").asLong(), "message")
                             + ". Nothing was changed.");
             return ExitCode.OK;
         }
-        return finishOperation(getClient().post(Resource.of("purges"), body));
+        JsonNode operation = waitForOperation(getClient().post(Resource.of("purges"), body));
+        int exitCode = printOperation(operation);
+        if (exitCode == ExitCode.OK
+                && operation.path("messages_removed").asLong() == 0
+                && !FolderNames.isPermanent(folder)) {
+            previewPurge(body);
+        }
+        return exitCode;
+    }
+
+    /** Returns the result of a dry run, and warns if its folder's name matches nothing. */
+    private JsonNode previewPurge(ObjectNode body) throws IOException, InterruptedException {
+        JsonNode preview = getClient().post(Resource.of("purges"), body.put("dry_run", true));
+        if (!preview.path("folder_exists").asBoolean(true)) {
+            getErrorOutput()
+                    .println("mailrewind: warning: "
+                            + (preview.hasNonNull("mailbox") ? "the mailbox has no" : "no mailbox has a")
+                            + " folder named " + formatValue(preview.path("folder"))
+                            + "; `mailbox show` lists a mailbox's folders");
+        }
+        return preview;
     }
 
     @Command(
@@ -363,12 +384,16 @@ final class MailboxCommands extends BaseCommand {
         return ExitCode.SOFTWARE;
     }
 
-    private int finishOperation(JsonNode started) throws IOException, InterruptedException {
+    private JsonNode waitForOperation(JsonNode started) throws IOException, InterruptedException {
         String id = started.path("operation_id").asText();
         JsonNode operation = started;
         while (operation.path("running").asBoolean()) {
             operation = getClient().get(Resource.of("operations", id).with("wait_ms", POLL_WAIT_MS));
         }
+        return operation;
+    }
+
+    private int printOperation(JsonNode operation) {
         if (operation.hasNonNull("error")) {
             printResult(operation, result -> formatFields(result, "operation_id", "kind"));
             getErrorOutput().println("mailrewind: " + formatValue(operation.path("error")));
@@ -378,7 +403,7 @@ final class MailboxCommands extends BaseCommand {
                 operation,
                 result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
                         + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point"))
-                        + " --cancel-operation " + id);
+                        + " --cancel-operation " + formatValue(result.path("operation_id")));
         return ExitCode.OK;
     }
 }

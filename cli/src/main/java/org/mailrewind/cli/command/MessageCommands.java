@@ -24,7 +24,7 @@ final class MessageCommands extends BaseCommand {
             @Option(
                             names = "--sender",
                             paramLabel = "ADDRESS",
-                            description = "The envelope sender or the From address.")
+                            description = "The envelope sender or the From address, or part of a name or domain.")
                     @Nullable
                     String sender,
             @Option(

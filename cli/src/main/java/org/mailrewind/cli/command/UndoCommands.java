@@ -91,7 +91,8 @@ final class UndoCommands extends BaseCommand {
         @Option(
                 names = "--until",
                 paramLabel = "POINT",
-                description = "Where --filter, --rescan and --cancel-client end.")
+                description =
+                        "Where --filter, --rescan and --cancel-client end. A verb at exactly that time is included.")
         @Nullable
         String until;
 

@@ -107,7 +107,8 @@ final class UndoText {
                         "mailboxes_changed",
                         "changes_total",
                         "folder_changes",
-                        "compensations")
+                        "compensations",
+                        "skipped_mailboxes")
                 + RescanText.formatSummary(report.path("rescan"))
                 + formatOversizedMailboxes(report)
                 + formatSection(
@@ -144,6 +145,10 @@ final class UndoText {
                 "new_folder",
                 "folders",
                 "subject");
+        if (report.path("skipped").asBoolean()) {
+            return "Undo " + formatValue(report.path("undo_id"))
+                    + " skips this mailbox, so its mail is not repaired.\n";
+        }
         if (report.path("changes").isEmpty() && report.path("folders").isEmpty()) {
             return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n" + unchanged;
         }

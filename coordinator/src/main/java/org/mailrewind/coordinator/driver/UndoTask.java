@@ -114,7 +114,11 @@ final class UndoTask implements ShardTask {
         if (progress.getSequence() != directive.getSequence()) {
             return Next.POLL;
         }
-        progressByShard[shard] = progress;
+        // A shard reports its dormant mailboxes only while its step runs.
+        progressByShard[shard] = progress.toBuilder()
+                .setMailboxesDormant(
+                        Math.max(progress.getMailboxesDormant(), progressByShard[shard].getMailboxesDormant()))
+                .build();
         recordWorkCount(shard, countCompletedWork(progress));
         shardsWithoutTotals.set(shard, progress.getLacksTotals());
         blockedShards.set(shard, progress.getBlocked());
@@ -215,11 +219,19 @@ final class UndoTask implements ShardTask {
         }
         return switch (stored.getState()) {
             case UNDO_STATE_REWOUND, UNDO_STATE_REPLAYING, UNDO_STATE_COMMITTING ->
-                stored.toBuilder().setSummary(summarize()).build();
+                stored.toBuilder().setSummary(summarizeRunningStep()).build();
             case UNDO_STATE_COMMITTED ->
-                stored.toBuilder().setVerification(summarize()).build();
+                stored.toBuilder().setVerification(summarizeRunningStep()).build();
             case UNDO_STATE_REPLAYED, UNDO_STATE_ABORTED, UNRECOGNIZED -> stored;
         };
+    }
+
+    /** Adds what the time estimate needs, which is never logged. */
+    private StepSummary.Builder summarizeRunningStep() {
+        return summarize().toBuilder()
+                .setMailboxesDormant(Arrays.stream(progressByShard)
+                        .mapToLong(UndoProgress::getMailboxesDormant)
+                        .sum());
     }
 
     private StepSummary summarize() {

@@ -96,7 +96,7 @@ public final class UndoDirectives {
 
     private static Point shift(Point point, long deltaMs) {
         return point.hasTimeMs()
-                ? Point.newBuilder().setTimeMs(point.getTimeMs() + deltaMs).build()
+                ? point.toBuilder().setTimeMs(point.getTimeMs() + deltaMs).build()
                 : point;
     }
 }

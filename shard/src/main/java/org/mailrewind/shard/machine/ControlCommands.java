@@ -164,6 +164,9 @@ final class ControlCommands {
             if (!existing.isAlias()) {
                 throw refuseExisting(alias + " is the address of a mailbox, so it cannot be an alias");
             }
+            if (request.getKeepsExisting() && !existing.aliasOf().equals(request.getMailbox())) {
+                throw refuseExisting("another request has just made " + alias + " an alias of " + existing.aliasOf());
+            }
         }
         if (request.getMailbox().isEmpty()) {
             shard.deleteAlias(id);
@@ -182,17 +185,24 @@ final class ControlCommands {
         }
         StoredOperation operation = shard.getOperation(request.getOperationId());
         if (!operation.finished()) {
+            // The removed count is 1 for the mailbox and, from feature level 4, 1 for each of its messages.
+            StoredMailbox mailbox = shard.findMailboxWriter(MailboxId.of(new Address(request.getAddress())));
+            long messageCount = mailbox != null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                    ? mailbox.getMessageCount()
+                    : 0;
             operation = operation
                     .startAt(
                             shard.getPosition(),
                             encodeRequest(ShardOperation.newBuilder().setDeleteMailbox(request)))
-                    .addRemoved(deleteMailbox(request) ? 1 : 0)
+                    .addRemoved(deleteMailbox(request) ? 1 + messageCount : 0)
                     .finish();
             shard.putOperation(request.getOperationId(), operation);
         }
         if (operation.removedCount() == 0) {
             response.setFailure(
                     Refusals.createNoSuchMailbox(request.getAddress()).getFailure());
+        } else {
+            response.setCount(operation.removedCount() - 1);
         }
     }
 

@@ -24,7 +24,7 @@ public final class Points {
             case TIME_MS ->
                 shard.getHorizonMs() != 0 && point.getTimeMs() < shard.getHorizonMs()
                         ? -1
-                        : shard.getPositionBefore(point.getTimeMs());
+                        : shard.getPositionBefore(point.getTimeMs() + (point.getIncludesTime() ? 1 : 0));
             case SNAPSHOT ->
                 shard.findSnapshotPosition(point.getSnapshot())
                         .orElseThrow(() -> refuse("there is no snapshot named " + point.getSnapshot()));

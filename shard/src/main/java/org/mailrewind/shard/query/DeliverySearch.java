@@ -1,6 +1,7 @@
 package org.mailrewind.shard.query;
 
 import com.google.protobuf.ByteString;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.mailrewind.client.DeliveryKeys;
@@ -74,7 +75,7 @@ final class DeliverySearch {
     private boolean matchesSenderAndId(HistoryRecord record, HeaderCursor headers) {
         Deliver deliver = record.getVerb().getDeliver();
         boolean matchesEnvelope = request.getSender().isEmpty()
-                || request.getSender().equalsIgnoreCase(deliver.getEnvelope().getSender());
+                || matchesSender(deliver.getEnvelope().getSender());
         if (matchesEnvelope && request.getMessageId().isEmpty()) {
             return true;
         }
@@ -86,8 +87,20 @@ final class DeliverySearch {
     }
 
     private boolean matchesFrom(HeaderBlock header) {
-        return header.parseMailboxes("From")
-                .anyMatch(from -> request.getSender().equalsIgnoreCase(from.localPart() + "@" + from.domain()));
+        return header.parseMailboxes("From").anyMatch(from -> matchesSender(from.localPart() + "@" + from.domain()))
+                || (isSenderPartial() && matchesSender(Objects.requireNonNullElse(header.findText("From"), "")));
+    }
+
+    private boolean matchesSender(String text) {
+        return isSenderPartial()
+                ? text.toLowerCase(Locale.ROOT).contains(request.getSender().toLowerCase(Locale.ROOT))
+                : text.equalsIgnoreCase(request.getSender());
+    }
+
+    /** Returns whether the requested sender is part of a name or an address, and not a whole address. */
+    private boolean isSenderPartial() {
+        int atIndex = request.getSender().indexOf('@');
+        return atIndex <= 0 || atIndex == request.getSender().length() - 1;
     }
 
     private static String stripBrackets(String messageId) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlResponse;
@@ -29,7 +30,7 @@ public final class PurgeQuery {
     private static final int PURGE_COMMAND_MESSAGE_COUNT = 500;
 
     /** The commands of one page of a purge. */
-    public record PurgePage(List<PurgeMessages> commands, ByteString nextPage) {}
+    public record PurgePage(List<PurgeMessages> commands, ByteString nextPage, boolean lacksFolder) {}
 
     private PurgeQuery() {}
 
@@ -41,7 +42,7 @@ public final class PurgeQuery {
     private static PurgePage selectPage(
             ShardReader shard, PurgeRequest request, ByteString page, boolean omitsReturning) {
         if (shard.getOperation(request.getOperationId()).finished()) {
-            return new PurgePage(List.of(), ByteString.EMPTY);
+            return new PurgePage(List.of(), ByteString.EMPTY, false);
         }
         if (!request.getAddress().isEmpty()) {
             Refusals.requireMailbox(
@@ -49,10 +50,15 @@ public final class PurgeQuery {
         }
         PurgeBounds bounds = new PurgeBounds(shard, request);
         List<PurgeMessages> commands = new ArrayList<>();
+        AtomicBoolean lacksFolder = new AtomicBoolean(true);
         MailboxScan scan = new MailboxScan(shard);
         ByteString nextPage = scan.run(request.getAddress(), page, (_, mailbox, offset) -> {
             Folder folder = mailbox.getFolders().find(FolderNames.normalize(request.getFolder()));
-            if (mailbox.isDeleted() || folder == null || folder.getMessageCount() == 0) {
+            if (mailbox.isDeleted() || folder == null) {
+                return PageToken.MAILBOX_END;
+            }
+            lacksFolder.set(false);
+            if (folder.getMessageCount() == 0) {
                 return PageToken.MAILBOX_END;
             }
             Predicate<StoredMessage> isInBounds = bounds.createPredicate(mailbox, folder, scan);
@@ -79,7 +85,7 @@ public final class PurgeQuery {
             }
             return resumeUid == 0 ? PageToken.MAILBOX_END : resumeUid;
         });
-        return new PurgePage(commands, nextPage);
+        return new PurgePage(commands, nextPage, lacksFolder.get());
     }
 
     /** Restricts {@code isInBounds} to the messages that {@code ReturnFolders.applyRemoval} does not return. */
@@ -126,6 +132,7 @@ public final class PurgeQuery {
                                 command -> UidSet.fromProto(command.getUids()).size())
                         .sum())
                 .setNextPage(page.nextPage())
+                .setLacksFolder(page.lacksFolder())
                 .build();
     }
 }

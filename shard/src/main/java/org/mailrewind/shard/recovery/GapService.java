@@ -283,7 +283,7 @@ public final class GapService {
         return request.toBuilder()
                 .setId(id)
                 .setRewindTimeMs(purge.hasAcceptedMs() ? Math.min(purge.getAcceptedMs(), firstVerbMs) : firstVerbMs)
-                .setMessagesRemoved(request.hasDeleteMailbox() ? 0 : stored.removedCount())
+                .setMessagesRemoved(stored.removedCount() - (request.hasDeleteMailbox() ? 1 : 0))
                 .setIsFinished(stored.finished())
                 .build();
     }

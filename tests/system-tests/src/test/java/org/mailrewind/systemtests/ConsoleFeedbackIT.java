@@ -129,6 +129,10 @@ class ConsoleFeedbackIT {
             browser.waitForText(".notice", "skips " + largeAddress + ", so its mail is not repaired");
             browser.saveScreenshot("skipped-preview");
             assertThat(browser.getElement("main").getText()).doesNotContain("changes nothing");
+            assertThat(cluster.run("undo", "report", "--mailbox", largeAddress)
+                            .required("skipped")
+                            .asBoolean())
+                    .isTrue();
             try (MailClient client = cluster.login(smallAddress)) {
                 assertThat(client.listSubjects("INBOX")).containsExactly("purged");
             }

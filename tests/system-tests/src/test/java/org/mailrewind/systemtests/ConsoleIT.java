@@ -681,6 +681,7 @@ class ConsoleIT {
     void reloadBeforeTheAnswerKeepsNoSentDraft() throws Exception {
         openRepair(CLUSTER.createSnapshot());
         browser.replaceValue("mailboxes", CLUSTER.takeUnusedMailbox());
+        browser.clickElement("label", "Replace the filter");
         // From the request on, no response reaches the page.
         browser.getDriver().executeScript("""
                 const originalFetch = fetch;

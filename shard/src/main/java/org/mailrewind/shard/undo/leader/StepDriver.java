@@ -34,6 +34,7 @@ final class StepDriver {
     private final TaskDispatcher dispatcher;
     private final CutoverSequencer sequencer;
     private final long totalCount;
+    private final long dormantCount;
     private final Set<MailboxId> idsWithRefusedWrites = new HashSet<>();
     private final UndoTotalsBuilder unloggedTotals = new UndoTotalsBuilder();
     private long unloggedCount;
@@ -45,6 +46,7 @@ final class StepDriver {
         table = new MailboxTable(listing.ids(), id -> getInitialQueue(id, followers));
         dispatcher = new TaskDispatcher(step, table, worker, followers, this::onTaskResult);
         sequencer = new CutoverSequencer(step, this::onOutcome, this::onFailure);
+        dormantCount = listing.dormantCount();
         unloggedCount = listing.dormantCount();
         totalCount = listing.dormantCount() + listing.ids().size();
     }
@@ -90,6 +92,7 @@ final class StepDriver {
     /** Adds what only the leader knows to the logged {@code progress}. */
     void describeProgress(UndoProgress.Builder progress, ShardView view) {
         progress.setMailboxesTotal(totalCount).setMailboxesDone(progress.getMailboxesDone() + unloggedCount);
+        progress.setMailboxesDormant(dormantCount);
         if (!step.isCommit()) {
             progress.setTotals(unloggedTotals.build());
         }
