@@ -31,6 +31,8 @@ def check_draft(arguments: argparse.Namespace) -> str | None:
             browser.open_view("repair")
             if not arguments.control:
                 browser.replace_text("//input[@name='to']", "snapshot:start")
+            # The console refuses an empty repair.
+            browser.click_control("Replace the filter")
             browser.click_control("Replay and preview")
         undo = cluster.run_json("undo", "status", "--id", "u2", "--wait")
         reverted_undos = undo["repair"]["revert_undos"]
