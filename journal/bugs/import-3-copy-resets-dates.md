@@ -13,4 +13,6 @@ The second test survives a later `rsync -a`.
 | Always the name's time | An `APPEND` stores its date as the modification time. Mail that a client once uploaded would get the day of the upload. |
 | The earlier of the two | It changes the date of mail that was appended with a future date. |
 
+**Cost.** Listing 100,000 copied files took 5.5 to 5.8 s, against 4.6 to 4.8 s with 0.3.0, in three alternating runs on a busy machine.
+
 **Tests.** `MaildirImportIT.copiedMaildirHasTheOrderAndDatesOfItsFileNames` fails with 0.3.0. `MaildirLayoutTest` has the dates that must stay.
