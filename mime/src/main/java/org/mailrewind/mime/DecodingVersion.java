@@ -13,9 +13,11 @@ public enum DecodingVersion {
      * and macOS. Sieve unquotes envelope addresses, trims decoded fields, and finds no body in an email without one.
      * Each encoded word may have its own byte order mark.
      */
-    RELEASE_0_3;
+    RELEASE_0_3,
+    /** In {@code spamtest}, a score without a threshold takes that of a field with the same score. */
+    RELEASE_0_4;
 
-    public static final DecodingVersion LATEST = RELEASE_0_3;
+    public static final DecodingVersion LATEST = RELEASE_0_4;
 
     public boolean isAtLeast(DecodingVersion other) {
         return compareTo(other) >= 0;

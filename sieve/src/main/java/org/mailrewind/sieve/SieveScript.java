@@ -162,6 +162,11 @@ public final class SieveScript {
         return readsBody;
     }
 
+    /** If false, the script has no {@code spamtest}. */
+    public boolean mayReadSpamScore() {
+        return SpamScore.mayBeRead(plan);
+    }
+
     /** Whether a test may read the header fields named {@code name}. */
     public boolean mayReadField(String name) {
         return plan.mayReadField(name);

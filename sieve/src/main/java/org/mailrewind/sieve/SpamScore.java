@@ -1,11 +1,14 @@
 package org.mailrewind.sieve;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.DecodingVersion;
 
 /**
  * Reads the result of {@code spamtest} (RFC 5235) from the header fields of rspamd and SpamAssassin. The mapping has no
@@ -32,6 +35,11 @@ final class SpamScore {
         plan.addUnindexedHeaders(LEVEL_FIELDS);
     }
 
+    static boolean mayBeRead(ScanPlan plan) {
+        return LEVEL_FIELDS.stream().allMatch(plan::mayReadField)
+                && SCORE_FIELDS.stream().allMatch(plan::mayReadField);
+    }
+
     /** Returns 1 to 10, or 0 to 100 with {@code percent}; empty if no scanner has seen the email. */
     static List<ByteRange> readResult(Evaluation evaluation, boolean percent) {
         OptionalDouble ratio = computeRatio(evaluation);
@@ -43,21 +51,33 @@ final class SpamScore {
         return List.of(ByteRange.of(Integer.toString(result)));
     }
 
-    /** The highest ratio counts, so a sender cannot lower the result with a field of its own. */
+    /** The highest ratio counts, so a sender's own field cannot lower the result of a field that names its threshold. */
     private static OptionalDouble computeRatio(Evaluation evaluation) {
         DoubleStream.Builder ratios = DoubleStream.builder();
+        DoubleStream.Builder bareScores = DoubleStream.builder();
+        // X-Spam-Level has one asterisk for each whole point.
+        Map<Long, Double> thresholdsByWholeScore = new HashMap<>();
         evaluation.decodeFields(SCORE_FIELDS).forEach(value -> {
             String text = value.toString();
-            Matcher score = SCORE.matcher(text);
-            if (score.find()) {
-                Matcher threshold = THRESHOLD.matcher(text);
-                double divisor = threshold.find() ? Double.parseDouble(threshold.group(1)) : 0;
-                ratios.add(Double.parseDouble(score.group(1)) / (divisor > 0 ? divisor : DEFAULT_THRESHOLD));
+            Matcher scoreMatch = SCORE.matcher(text);
+            if (scoreMatch.find()) {
+                double score = Double.parseDouble(scoreMatch.group(1));
+                Matcher thresholdMatch = THRESHOLD.matcher(text);
+                double threshold = thresholdMatch.find() ? Double.parseDouble(thresholdMatch.group(1)) : 0;
+                if (threshold > 0) {
+                    ratios.add(score / threshold);
+                    thresholdsByWholeScore.merge((long) score, threshold, Math::min);
+                } else {
+                    bareScores.add(score);
+                }
             }
         });
-        evaluation
-                .decodeFields(LEVEL_FIELDS)
-                .forEach(asterisks -> ratios.add(asterisks.getLength() / DEFAULT_THRESHOLD));
+        evaluation.decodeFields(LEVEL_FIELDS).forEach(asterisks -> bareScores.add(asterisks.getLength()));
+        Map<Long, Double> thresholds =
+                evaluation.getVersion().isAtLeast(DecodingVersion.RELEASE_0_4) ? thresholdsByWholeScore : Map.of();
+        bareScores
+                .build()
+                .forEach(score -> ratios.add(score / thresholds.getOrDefault((long) score, DEFAULT_THRESHOLD)));
         return ratios.build().max();
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.mime.DecodingVersion;
 
 /** {@code variables}, {@code regex}, {@code spamtest} and {@code duplicate}. A single quote stands for a double one. */
 class ExtensionTest {
@@ -73,12 +74,29 @@ class ExtensionTest {
             X-Spam-Score: -2.1                                   | 1-0
             X-Spam-Level: ************                           | 8-80
             X-Spam-Score: 0~X-Rspamd-Score: 12.0~X-Spam-Score: 1 | 8-80
+            X-Spamd-Result: default: False [16.00 / 20.00]~X-Spam-Level: **************** | 8-80
+            X-Spam-Status: No, score=4 required=20~X-Spam-Score: 4~X-Rspamd-Score: 4      | 2-20
+            X-Spam-Status: No, score=0 required=1000~X-Spam-Level: ************           | 8-80
+            X-Spam-Status: No, score=4.9 required=5.0~X-Spam-Level: ****                  | 9-98
             X-Spam-Score: unknown                                | 0-0
             """)
     void spamTestScalesTheHighestScore(String fields, String expected) throws SieveSyntaxException {
         String script =
                 "if spamtest :matches '*' { set 'v' '${1}'; } if spamtest :percent :matches '*' { fileinto '${v}-${1}'; }";
         assertThat(listFolders(script, fields.replace('~', '\n') + "\n")).containsExactly(expected);
+    }
+
+    @Test
+    void spamTestOfRelease03KeepsItsResult() throws SieveSyntaxException {
+        SieveScript script =
+                SieveScript.compile(completeScript("if spamtest :percent :matches '*' { fileinto '${1}'; }"));
+        SieveInput input =
+                createInput("X-Spam-Status: No, score=6 required=20\nX-Spam-Level: ******\n", DuplicateTracker.EMPTY);
+        assertThat(script.evaluate(input)).map(SieveTarget::folder).containsExactly("30");
+        assertThat(script.withVersion(DecodingVersion.RELEASE_0_3).evaluate(input))
+                .map(SieveTarget::folder)
+                .containsExactly("40");
+        assertThat(script.mayReadSpamScore()).isTrue();
     }
 
     @Test

@@ -42,6 +42,9 @@ public final class ShardCounters {
     /** The shard's position when it reached {@code RELEASE_0_3}. Stored from that level on. */
     long lastPositionBelowLevel3;
 
+    /** Likewise for feature level 4. */
+    long lastPositionBelowLevel4;
+
     /** The salt of the positions above {@code idSaltStartPosition}. Both are stored from {@code RELEASE_0_3} on. */
     int idSalt;
 
@@ -88,6 +91,9 @@ public final class ShardCounters {
             counters.idSalt = in.readInt();
             counters.idSaltStartPosition = in.readVarint();
         }
+        if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            counters.lastPositionBelowLevel4 = in.readVarint();
+        }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
             counters.gaps = Stream.generate(() -> HistoryGap.decode(in))
@@ -119,6 +125,9 @@ public final class ShardCounters {
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_3)) {
             out.putVarint(lastPositionBelowLevel3).putVarint(idSalt).putVarint(idSaltStartPosition);
+        }
+        if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            out.putVarint(lastPositionBelowLevel4);
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());

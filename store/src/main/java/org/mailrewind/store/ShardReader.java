@@ -393,12 +393,19 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
                 : getPosition();
     }
 
+    public long getLastPositionBelowLevel4() {
+        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                ? getCounters().lastPositionBelowLevel4
+                : getPosition();
+    }
+
     /**
      * Returns the position after which a delivery's filter version still gives its recorded verdict. Earlier releases
      * decode some emails differently, and a salvage can replace their content.
      */
     public long getLastUnreproducibleVerdictPosition() {
         // A release that changes any verdict must exclude the deliveries before its feature level here.
+        // Release 0.4.0 changes only spamtest, so ShardPlan excludes only the filters that use it.
         return switch (getFeatureLevel()) {
             case RELEASE_0_1, RELEASE_0_2 -> Long.MAX_VALUE;
             case RELEASE_0_3, RELEASE_0_4 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));

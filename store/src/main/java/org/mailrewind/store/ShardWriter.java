@@ -65,6 +65,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
             counters.lastUntrackedArrival = getLastUntrackedArrival();
         }
         counters.lastPositionBelowLevel3 = getLastPositionBelowLevel3();
+        counters.lastPositionBelowLevel4 = getLastPositionBelowLevel4();
         counters.featureLevel = counters.featureLevel.max(level);
     }
 

@@ -33,11 +33,14 @@ public final class ShardPlan {
     private final boolean usesShortcuts;
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
+    private final long lastPositionBelowLevel4;
+    private final Map<Long, Boolean> readsSpamScoreByVersion = new ConcurrentHashMap<>();
 
     private ShardPlan(ShardReader reader, List<ResolvedRepair> committed, ResolvedRepair open, boolean usesShortcuts) {
         this.usesShortcuts = usesShortcuts;
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
+        lastPositionBelowLevel4 = reader.getLastPositionBelowLevel4();
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
         replayPlan = new ReplayPlan(
@@ -95,10 +98,20 @@ public final class ShardPlan {
         return usesShortcuts;
     }
 
-    /** Returns whether evaluating the delivery's recorded filter version again would give its recorded verdict. */
-    public boolean trustsRecordedVerdict(DeliveryOutline delivery) {
+    /** Returns whether the repair of {@code undo} would get the delivery's recorded verdict from its recorded filter version. */
+    public boolean trustsRecordedVerdict(ShardReader reader, long undo, DeliveryOutline delivery) {
         // A repeat was filtered with its own trace headers, which its record may lack.
-        return usesShortcuts && delivery.getPosition() > lastUntrustedPosition && !delivery.isRepeat();
+        return usesShortcuts
+                && delivery.getPosition() > lastUntrustedPosition
+                && !delivery.isRepeat()
+                && (getDecodingVersion(undo) == getRecordedDecodingVersion(delivery)
+                        || !mayReadSpamScore(reader, delivery.getFilterVersion()));
+    }
+
+    private boolean mayReadSpamScore(ShardReader reader, long version) {
+        return readsSpamScoreByVersion.computeIfAbsent(
+                version,
+                _ -> FilterEvaluator.compile(reader.getFilterSource(version)).mayReadSpamScore());
     }
 
     /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */
@@ -138,11 +151,18 @@ public final class ShardPlan {
 
     /** Returns the version with which the repair of {@code undo} runs filters. It never changes, so neither do its verdicts. */
     public DecodingVersion getDecodingVersion(long undo) {
-        return hasVersion3(undo) ? DecodingVersion.RELEASE_0_3 : DecodingVersion.RELEASE_0_2;
+        return switch (undo == 0 ? 0 : getRepair(undo).getRulesVersion()) {
+            case 0, 2 -> DecodingVersion.RELEASE_0_2;
+            case 3 -> DecodingVersion.RELEASE_0_3;
+            default -> DecodingVersion.RELEASE_0_4;
+        };
     }
 
     /** Returns the version with which a repair of rules version 3 runs a delivery's recorded filter again. */
     public DecodingVersion getRecordedDecodingVersion(DeliveryOutline delivery) {
+        if (delivery.getPosition() > lastPositionBelowLevel4) {
+            return DecodingVersion.RELEASE_0_4;
+        }
         return delivery.getPosition() > lastPositionBelowLevel3
                 ? DecodingVersion.RELEASE_0_3
                 : DecodingVersion.RELEASE_0_2;

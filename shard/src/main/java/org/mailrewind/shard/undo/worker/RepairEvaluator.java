@@ -84,7 +84,7 @@ final class RepairEvaluator {
         ReplayFilter filter = plan.getFilter(undo);
         DecodingVersion version = plan.getDecodingVersion(undo);
         Program detector = plan.hasVersion3(undo)
-                        && plan.trustsRecordedVerdict(delivery)
+                        && plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
                         && hasAllFolders(delivery.getVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
