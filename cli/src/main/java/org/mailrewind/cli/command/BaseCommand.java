@@ -74,13 +74,10 @@ abstract class BaseCommand {
         if (getRoot().json) {
             printJsonPages(resource, field, output);
         } else {
-            Table table = new Table(columns);
-            getClient()
-                    .readPages(
-                            resource,
-                            field,
-                            rows -> output.append(table.formatRows(rows)).flush());
-            output.append(table.formatEnd()).flush();
+            try (Table table = new Table(columns)) {
+                getClient().readPages(resource, field, table::addRows);
+                table.printRows(output);
+            }
         }
     }
 

@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 
 /** Formats JSON values for a terminal. Subjects, folder names and addresses cannot inject control sequences. */
 public final class Text {
+    static final String EMPTY_TABLE = "(none)\n";
+
     private Text() {}
 
     /** Replaces control and bidirectional formatting characters, line breaks included, by visible escapes. */
@@ -65,8 +67,7 @@ public final class Text {
 
     /** Formats the named fields of each object in {@code rows} as aligned columns. */
     public static String formatTable(JsonNode rows, String... fields) {
-        Table table = new Table(fields);
-        return table.formatRows(rows) + table.formatEnd();
+        return rows.isEmpty() ? EMPTY_TABLE : alignColumns(Table.listCells(rows, true, fields), new int[fields.length]);
     }
 
     /** Formats the named fields of one object as {@code name: value} lines, and omits those that are absent or empty. */
@@ -86,13 +87,17 @@ public final class Text {
         return rows.isEmpty() ? "" : "\n" + escapeText(title) + "\n" + formatTable(rows, fields);
     }
 
-    /** Raises {@code widths} to fit {@code lines}, and pads the cells to them. */
-    static String alignColumns(List<List<String>> lines, int[] widths) {
+    static void widenColumns(List<List<String>> lines, int[] widths) {
         for (List<String> cells : lines) {
             for (int column = 0; column < widths.length; column++) {
                 widths[column] = Math.max(widths[column], cells.get(column).length());
             }
         }
+    }
+
+    /** Raises {@code widths} to fit {@code lines}, and pads the cells to them. */
+    static String alignColumns(List<List<String>> lines, int[] widths) {
+        widenColumns(lines, widths);
         StringBuilder text = new StringBuilder();
         for (List<String> cells : lines) {
             for (int column = 0; column < widths.length - 1; column++) {

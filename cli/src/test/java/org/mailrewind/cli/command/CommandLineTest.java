@@ -187,6 +187,14 @@ class CommandLineTest {
     }
 
     @Test
+    void columnsStayAlignedAcrossPages() {
+        addReply(200, "{'unchanged': [{'mailbox': 'a@b', 'email_id': 'E1'}], 'next_page': '2'}");
+        addReply(200, "{'unchanged': [{'mailbox': 'a-longer-name@example.com', 'email_id': 'E2'}], 'next_page': null}");
+        assertThat(execute("undo", "report", "--unchanged")).isZero();
+        assertThat(output.toString().lines().map(line -> line.indexOf('E'))).containsExactly(27, 27, 27);
+    }
+
+    @Test
     void plaintextPasswordsAreHashedBeforeTheyAreSent() throws IOException {
         addReply(200, "{'created': 1}");
         Path file = Files.writeString(directory.resolve("passwd"), "Ann@Example.com:{PLAIN}hunter2\n");
