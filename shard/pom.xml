@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-security</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-sieve</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -2,6 +2,8 @@
 
 **Found by** the developers. The sender's local part was a lead of an independent tester (a model), area clients.
 
+This describes 0.3.0. [Scan records](../design/scan-records.md) fix the rest.
+
 With an unchanged rspamd, a rescan moved mail in three cases. Where the header shows the gap, the email now keeps its verdict, and the undo counts it as not rescanned.
 
 | Missing input | Fix | Test in `RescannerTest` |

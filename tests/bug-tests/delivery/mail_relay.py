@@ -1,4 +1,4 @@
-"""Private Postfix and rspamd instances, set up as docs/guide/operations.md says, and a loopback DNS server. Postfix needs root."""
+"""Private Postfix and rspamd instances, set up as the guide says, and a loopback DNS server. Postfix needs root."""
 
 import contextlib
 import os
@@ -7,10 +7,13 @@ import socket
 import struct
 import subprocess
 import threading
+from pathlib import Path
 
 from mail_cluster import AUXILIARY_PORT_OFFSET, HOST, SmtpClient, require_equal, wait_until
 
 DNS_TYPE_TXT = 16
+MODULE_PATH = Path("packaging/rspamd/mailrewind.lua").resolve()
+KEY_PATH = Path(__file__).resolve().with_name("scanner_test_key.txt")
 POSTFIX_SERVICES = """cleanup unix n - n - 0 cleanup
 qmgr unix n - n 300 1 qmgr
 rewrite unix - - n - - trivial-rewrite
@@ -68,12 +71,14 @@ class Relay:
         self.txt_records = txt_records or {}
         self.spam_header = spam_header
         self.adds_extended_fields = True
+        # Without its key the module writes no scan records, so that a rescan must infer the input.
+        self.writes_scan_records = False
         self.rspamd = None
         self.resources = contextlib.ExitStack()
 
     @staticmethod
     def get_cluster_options(base_port):
-        return "--set", f"scanner.url=http://{HOST}:{base_port + AUXILIARY_PORT_OFFSET}"
+        return "--set", f"scanner.url=http://{HOST}:{base_port + AUXILIARY_PORT_OFFSET}", "--set", f"scanner.key_file={KEY_PATH}"
 
     def __enter__(self):
         with contextlib.ExitStack() as resources:
@@ -94,6 +99,9 @@ class Relay:
 
     def start_rspamd(self):
         directory = self.directory / "rspamd"
+        (directory / "rspamd.local.lua").write_text(f"dofile('{MODULE_PATH}')")
+        if self.writes_scan_records:
+            (directory / "mailrewind.key").write_text(KEY_PATH.read_text())
         modules = ("milter_headers", "hfilter", "once_received", "forged_recipients", "spf", "dmarc", "settings")
         module_paths = " ".join(f'path = "$PLUGINSDIR/{name}.lua";' for name in modules)
         (directory / "rspamd.conf").write_text(f"""

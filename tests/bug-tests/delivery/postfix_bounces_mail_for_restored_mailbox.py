@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With the manual's Postfix settings, mail for a mailbox that an undo has restored is still refused with 550. Needs root.
 
-Trigger: Postfix has the settings of the section "Postfix" in docs/guide/operations.md, which this script reads. A mailbox is
+Trigger: Postfix has the settings of the section "Postfix" in docs/guide/postfix-and-rspamd.md, which this script reads. A mailbox is
 deleted by mistake, one sender tries it, and an undo cancels the deletion. The control leaves that attempt out.
 Expected (UND-10, SMT-5; docs/guide/undo.md limits the loss to the time "while the mailbox was deleted"): RCPT gets no 5xx.
 Got: 550, from Postfix's cache of failed verifications, which it refreshes only after 3 hours.
@@ -9,6 +9,7 @@ Got: 550, from Postfix's cache of failed verifications, which it refreshes only 
 
 import re
 import sys
+import textwrap
 import time
 from pathlib import Path
 
@@ -22,8 +23,8 @@ MAX_REFUSAL_SECONDS = 75
 
 
 def read_documented_settings():
-    section = Path("docs/guide/operations.md").read_text().partition("\n## Postfix\n")[2]
-    return re.sub(r"(?m)^virtual_transport.*$", "", section.split("```")[1])
+    section = Path("docs/guide/postfix-and-rspamd.md").read_text().partition("\n## Postfix\n")[2]
+    return re.sub(r"(?m)^virtual_transport.*$", "", textwrap.dedent(section.split("```")[1])) + "mynetworks =\n"
 
 
 def check_recipient(relay):

@@ -41,6 +41,7 @@ def find_violation(options, has_visible_recipient=False):
         rewind_point = cluster.create_snapshot("start")
         relay = Relay(cluster, "relay_domains = example.net\nrelay_transport = discard", settings)
         relay.adds_extended_fields = not upstream_fields
+        relay.writes_scan_records = has_visible_recipient or bool(upstream_fields)
         with relay:
             recipients = [*visible_recipients, *further_recipients]
             relay.send_email("carol@example.org", recipients, content, "ADDR=192.0.2.7 NAME=mx.example.org", "mx.example.org")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A rescan trains rspamd's Bayes classifier if autolearning is on. Needs root, Postfix and rspamd.
 
-Trigger: autolearning is turned on after a delivery, and an undo rescans it. The control adds the manual's `learn_condition`.
+Trigger: autolearning is turned on after a delivery, and an undo rescans it. The control adds a `learn_condition`.
 Expected: the rescan teaches the classifier nothing. Got: it has learned the email.
 """
 

@@ -29,7 +29,7 @@ class ScanHandler(http.server.BaseHTTPRequestHandler):
         SCANNER_AVAILABLE.wait()
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(b'{"action": "no action"}')
+        self.wfile.write(b'{"action": "no action", "messages": {"mailrewind_spam_field": "X-Spam"}}')
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:

@@ -513,7 +513,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/unchanged:
     get:
-      summary: The emails whose changed verdict causes no change, one page at a time. Any page may be empty.
+      summary: The emails whose changed verdict causes no change, and those that were not rescanned, one page at a time. Any page may be empty.
       parameters: [{$ref: "#/components/parameters/UndoId"}, {name: reason, in: query, schema: {$ref: "#/components/schemas/NoChangeReason"}}, {$ref: "#/components/parameters/Page"}]
       responses:
         "200":
@@ -847,7 +847,7 @@ components:
           type: array
           items: {allOf: [{$ref: "#/components/schemas/VerdictChange"}, {properties: {reason: {$ref: "#/components/schemas/NoChangeReason"}}}]}
         most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
-    NoChangeReason: {enum: [mailbox-deleted, header-too-large, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result]}
+    NoChangeReason: {enum: [mailbox-deleted, header-too-large, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result, not-rescanned]}
     UnchangedEmails:
       type: array
       items:
@@ -858,7 +858,8 @@ components:
           old_folder: {type: [string, "null"], description: Null for discard}
           new_folder: {type: [string, "null"]}
           reason: {$ref: "#/components/schemas/NoChangeReason"}
-          folders: {type: array, items: {type: string}, description: "Where the email is now or, after the commit, was at the cutover"}
+          detail: {type: [string, "null"], description: Why a rescan excluded the email}
+          folders: {type: array, items: {type: string}, description: "Where the email is now or, after the commit, was at the cutover. For not-rescanned, where its delivered messages are now."}
     Timeline:
       type: array
       items:

@@ -129,6 +129,22 @@ public final class EmailSpool implements AutoCloseable {
         }
     }
 
+    /** Replaces appended bytes from {@code offset} on. Buffers from {@link #getBytes} show the change. */
+    public void overwriteBytes(int offset, byte[] bytes) {
+        FileChannel channel = file;
+        if (channel == null) {
+            System.arraycopy(bytes, 0, heapBytes, offset, bytes.length);
+            return;
+        }
+        try {
+            for (ByteBuffer data = ByteBuffer.wrap(bytes); data.hasRemaining(); ) {
+                SpoolThreads.runOperation(() -> channel.write(data, (long) offset + data.position()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot change a spooled email in " + directory, e);
+        }
+    }
+
     public int getSizeBytes() {
         return sizeBytes;
     }

@@ -29,7 +29,10 @@ public enum NoChangeReason {
     DELETED,
 
     /** Both verdicts lead to the same folders, as when a missing target stands for INBOX. */
-    SAME_RESULT;
+    SAME_RESULT,
+
+    /** The email has no new verdict, because a rescan could not rebuild the input of its first scan. */
+    NOT_RESCANNED;
 
     /** Returns the name that operators see, such as {@code moved-by-user}. */
     public String getName() {

@@ -1,11 +1,14 @@
 package org.mailrewind.server;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Gap;
@@ -27,6 +30,8 @@ import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.security.PasswordHashes;
+import org.mailrewind.security.SecretBox;
+import org.mailrewind.security.SecretFiles;
 import org.mailrewind.server.config.Addresses;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.NodeConfiguration;
@@ -55,9 +60,14 @@ final class StorageNode {
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         SlowNodes slowNodes = new SlowNodes(System::nanoTime);
         ScannerSettings scanner = configuration.scanner();
+        List<SecretBox> recordKeys = new ArrayList<>();
+        for (Path keyFile : Stream.concat(Stream.ofNullable(scanner.keyFile()), scanner.previousKeyFiles().stream())
+                .toList()) {
+            recordKeys.add(new SecretBox(SecretFiles.readToken(keyFile)));
+        }
         UndoService undo = context.register(new UndoService(
                 UndoOptions.defaults().withSlowNodes(slowNodes::contains),
-                new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout()),
+                new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout(), recordKeys),
                 context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)

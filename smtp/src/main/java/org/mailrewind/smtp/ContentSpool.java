@@ -56,6 +56,18 @@ final class ContentSpool implements AutoCloseable {
         return hasFailed ? lastTask : submitTask(() -> reader.accept(spool.getBytes()));
     }
 
+    /**
+     * Returns {@code content} without the given range, by moving the bytes that precede it. Only the reader of
+     * {@link #readContent} may call it, and only once.
+     */
+    ByteBuffer removeRange(ByteBuffer content, int startOffset, int endOffset) {
+        byte[] prefix = new byte[startOffset];
+        content.get(0, prefix);
+        int removedBytes = endOffset - startOffset;
+        spool.overwriteBytes(removedBytes, prefix);
+        return content.slice(removedBytes, content.limit() - removedBytes);
+    }
+
     /** Returns whether a file error has discarded the content. */
     boolean hasFailed() {
         return hasFailed;

@@ -177,7 +177,8 @@ final class Delivery {
 
     /** Returns how many inline copies may be in flight. With none, nothing is stored, and the sender gets 451. */
     private int reserveInlineCopies(int groupCount) {
-        int copyBytes = content.remaining() + REQUEST_OVERHEAD_BYTES;
+        int copyBytes =
+                content.remaining() + transaction.getEmail().scanRecord().size() + REQUEST_OVERHEAD_BYTES;
         int copyCount = Math.min(groupCount, Math.min(MAX_REQUESTS_IN_FLIGHT, MAX_INLINE_BYTES_IN_FLIGHT / copyBytes));
         while (copyCount > 0 && !transaction.tryReserveCopies((long) copyCount * copyBytes)) {
             copyCount /= 2;
@@ -227,6 +228,7 @@ final class Delivery {
 
     private CompletableFuture<?> sendCopy(Copy copy, DeliverEmail.Builder deliver) {
         deliver.getEnvelopeBuilder().setSender(sender).setRecipient(copy.recipient.envelopeAddress());
+        deliver.setScanRecord(transaction.getEmail().scanRecord());
         return uploadContent(copy)
                 .thenCompose(uploaded -> {
                     copy.outcome = DeliveryOutcome.UNKNOWN;

@@ -33,9 +33,12 @@ record EmailIdentity(ByteString exactFingerprint, ByteString stableFingerprint, 
         return digest;
     }
 
-    static EmailIdentity of(String sender, ByteBuffer content, ByteString exactFingerprint) {
-        HeaderBlock headers =
-                HeaderBlock.of(content.slice(content.position(), Math.min(content.remaining(), MAX_HEADER_BYTES)));
+    static HeaderBlock readHeader(ByteBuffer content) {
+        return HeaderBlock.of(content.slice(content.position(), Math.min(content.remaining(), MAX_HEADER_BYTES)));
+    }
+
+    /** {@code headers} is the result of {@link #readHeader} for {@code content}. */
+    static EmailIdentity of(String sender, ByteBuffer content, HeaderBlock headers, ByteString exactFingerprint) {
         MessageDigest digest = null;
         int hashedEnd = 0;
         boolean relayed = false;

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.proto.CheckRecipient;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.ScanRecordField;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.IpNetwork;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
@@ -29,8 +32,11 @@ final class MailTransaction implements AutoCloseable {
     /** Likewise for the copies of a small email that are on their way to the shards. */
     private static final int UNRESERVED_COPY_BYTES = 32 * 1024;
 
-    /** @param content valid until the transaction is closed */
-    record ReceivedEmail(ByteBuffer content, EmailIdentity identity) {}
+    /**
+     * @param content valid until the transaction is closed
+     * @param scanRecord the encrypted record that was removed from the content, or no bytes
+     */
+    record ReceivedEmail(ByteBuffer content, EmailIdentity identity, ByteString scanRecord) {}
 
     private final ServerContext server;
     private final PathArgument sender;
@@ -153,12 +159,21 @@ final class MailTransaction implements AutoCloseable {
 
     /** Call it once, after the last flush. When the future completes, there is a refusal or an email. */
     CompletableFuture<?> finishContent() {
-        return refusal != null
-                ? spool.flush()
-                : spool.readContent(content -> {
-                    email = new ReceivedEmail(
-                            content, EmailIdentity.of(getSender(), content, ByteString.copyFrom(digest.digest())));
-                });
+        return refusal != null ? spool.flush() : spool.readContent(content -> email = parseEmail(content));
+    }
+
+    private ReceivedEmail parseEmail(ByteBuffer content) {
+        HeaderBlock header = EmailIdentity.readHeader(content);
+        // The fingerprints cover the scan record, so a retry matches whichever release or feature level received it.
+        EmailIdentity identity = EmailIdentity.of(getSender(), content, header, ByteString.copyFrom(digest.digest()));
+        ScanRecordField field = ScanRecordField.find(header);
+        if (field == null || !server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            return new ReceivedEmail(content, identity, ByteString.EMPTY);
+        }
+        return new ReceivedEmail(
+                spool.removeRange(content, field.startOffset(), field.endOffset()),
+                identity,
+                ByteString.copyFrom(field.encryptedRecord()));
     }
 
     /** Returns why the content was not accepted, if it was not. */

@@ -16,11 +16,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.SpoolThreads;
+import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.CertificateAuthority;
 import org.mailrewind.security.Identity;
@@ -114,6 +118,30 @@ class SmtpSessionTest extends SmtpFixture {
                 .asString()
                 .contains("\r\nX-Mailrewind_Undo: u1\r\nSubject: X-Mailrewind-Undo\nx-MAILREWIND_Follow-Up: yes\r\n")
                 .endsWith("\r\n\r\nX-Mailrewind-Undo: in the body\r\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200_000})
+    void scanRecordLeavesTheContentButNotTheFingerprints(int bodyLineCount) throws Exception {
+        String prefix = "Envelope-to: bob@example.com\r\nReceived: by mx\r\n";
+        String suffix = "Subject: a\r\n\r\n" + "text\r\n".repeat(bodyLineCount);
+        SmtpTestClient client = openSession(SMTP);
+        for (FeatureLevel level : List.of(FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4)) {
+            shards.featureLevel = level;
+            startData(client, "bob")
+                    .send(prefix + "X-Mailrewind-Scan: cmVj\r\n\tb3Jk\r\n" + suffix + ".")
+                    .expect("250");
+        }
+
+        assertThat(shards.listDeliveredEmails().getFirst())
+                .endsWith(prefix + "X-Mailrewind_Scan: cmVj\r\n\tb3Jk\r\n" + suffix);
+        assertThat(shards.listDeliveredEmails().getLast()).endsWith("+0000\r\n" + prefix + suffix);
+        DeliverEmail first = shards.listRequests(DELIVER).getFirst().getDeliver();
+        DeliverEmail retry = shards.listRequests(DELIVER).getLast().getDeliver();
+        assertThat(first.getScanRecord()).isEmpty();
+        assertThat(retry.getScanRecord().toStringUtf8()).isEqualTo("record");
+        assertThat(retry.getFingerprint()).isEqualTo(first.getFingerprint());
+        assertThat(retry.getIdentity()).isEqualTo(first.getIdentity());
     }
 
     @Test

@@ -57,6 +57,7 @@ final class UnchangedVerdicts {
                 .put("old_folder", Json.toNullIfEmpty(email.getOldFolder()))
                 .put("new_folder", Json.toNullIfEmpty(email.getNewFolder()))
                 .put("reason", email.getReason())
+                .put("detail", Json.toNullIfEmpty(email.getDetail()))
                 .set("folders", Json.toArray(email.getFoldersList()));
     }
 }

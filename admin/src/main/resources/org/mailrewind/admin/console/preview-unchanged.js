@@ -20,6 +20,7 @@ const REASONS = {
   "same-result": "Both verdicts have the same result",
   "mailbox-deleted": "Its mailbox is deleted",
   "header-too-large": "The filter did not run, because the header fields that it tests are too large",
+  "not-rescanned": "It was not rescanned",
 };
 
 /** @type {[string, (row: UnchangedVerdict) => Content, string?][]} */
@@ -28,6 +29,9 @@ const VERDICT_COLUMNS = [
   ["New verdict", (row) => renderFolder(row.new_folder)],
   ["Why it stays", ({ reason }) => [REASONS[reason], span("muted", ` (${reason})`)]],
 ];
+
+/** @type {[string, (row: UnchangedEmail) => Content][]} */
+const DETAIL_COLUMNS = [["Not rescanned because", ({ detail }) => detail]];
 
 /**
  * @param {UnchangedEmail[]} emails
@@ -40,6 +44,7 @@ export function renderUnchangedEmails(emails, maxRowCount = PAGE_ROW_COUNT) {
       ["Unchanged message", ({ subject }) => renderSubject(subject)],
       ["Now in", ({ folders }) => renderFolders(folders, "absent")],
       ...VERDICT_COLUMNS,
+      ...(emails.some(({ detail }) => detail) ? DETAIL_COLUMNS : []),
     ]),
     emails.length > maxRowCount && p("muted small", `The first ${formatCount(maxRowCount)} unchanged messages.`),
   ];
@@ -66,11 +71,8 @@ async function fetchUnchangedEmails(id, reason, rowCount) {
   return emails;
 }
 
-/**
- * @param {string} undoId
- * @param {(UnchangedVerdict & {count: number})[]} totals
- */
-export function renderUnchangedTotals(undoId, totals) {
+/** @param {string} undoId */
+function createListing(undoId) {
   const listing = createLoader(null);
   /**
    * @param {string} reason
@@ -86,6 +88,28 @@ export function renderUnchangedTotals(undoId, totals) {
       ];
     });
   }
+  return { element: listing.element, showEmails };
+}
+
+/**
+ * @param {string} undoId
+ * @param {number} emailCount
+ */
+export function renderNotRescanned(undoId, emailCount) {
+  const { element, showEmails } = createListing(undoId);
+  return renderCard(
+    `Not rescanned: ${formatCount(emailCount)}`,
+    button({ class: "link", onclick: () => showEmails("not-rescanned", PAGE_ROW_COUNT) }, "List these emails"),
+    element,
+  );
+}
+
+/**
+ * @param {string} undoId
+ * @param {(UnchangedVerdict & {count: number})[]} totals
+ */
+export function renderUnchangedTotals(undoId, totals) {
+  const { element, showEmails } = createListing(undoId);
   return renderCard(
     "New verdicts that change nothing",
     null,
@@ -99,6 +123,6 @@ export function renderUnchangedTotals(undoId, totals) {
         "number",
       ],
     ]),
-    listing.element,
+    element,
   );
 }

@@ -79,7 +79,10 @@
 
 /** @typedef {{reason: string, old_folder: string | null, new_folder: string | null}} UnchangedVerdict */
 
-/** @typedef {UnchangedVerdict & {mailbox: string, subject: string, folders: string[]}} UnchangedEmail */
+/**
+ * @typedef {UnchangedVerdict & {mailbox: string, subject: string, folders: string[],
+ *   detail: string | null}} UnchangedEmail
+ */
 
 /** @typedef {{deliveries: number, changed: number, verdict_changes: VerdictChange[]}} FilterTest */
 

@@ -20,7 +20,7 @@ import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
 import { CHANGE_COLUMNS, renderInspection, renderSkippedMailbox } from "./preview-mailbox.js";
-import { renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
+import { renderNotRescanned, renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 import { renderVerdictChanges } from "./verdicts.js";
@@ -139,6 +139,7 @@ async function renderReport(undo, parameters) {
       ),
     ),
     report.unchanged_totals.length > 0 && renderUnchangedTotals(undo.id, report.unchanged_totals),
+    undo.rescan !== null && undo.rescan.unknown_client > 0 && renderNotRescanned(undo.id, undo.rescan.unknown_client),
     renderMailboxes(undo, report, parameters),
   ];
 }

@@ -22,7 +22,8 @@ final class RescanText {
         String text = "\nRescan: " + formatProgress(rescan) + ".\n";
         long unknownCount = rescan.path("unknown_client").asLong();
         if (unknownCount > 0) {
-            text += "Not rescanned because the first scan's input is unknown: " + formatCount(unknownCount) + ".\n";
+            text += "Not rescanned because the first scan's input is unknown: " + formatCount(unknownCount) + ".\n"
+                    + "After the replay, `undo report --unchanged --reason not-rescanned` lists them.\n";
         }
         if (isPaused(rescan)) {
             text += "The rescan is paused: " + formatValue(rescan.path("error"))

@@ -228,7 +228,8 @@ final class UndoCommands extends BaseCommand {
                     String mailbox,
             @Option(
                             names = "--unchanged",
-                            description = "List the emails of all mailboxes whose changed verdict causes no change.")
+                            description =
+                                    "List the emails of all mailboxes whose changed verdict causes no change, or that were not rescanned.")
                     boolean unchanged,
             @Option(
                             names = "--reason",
@@ -255,6 +256,7 @@ final class UndoCommands extends BaseCommand {
                     "old_folder",
                     "new_folder",
                     "folders",
+                    "detail",
                     "subject");
             return;
         }

@@ -16,7 +16,6 @@ import org.mailrewind.cli.output.ProgressBar;
 
 /** The text forms of an undo's status, progress and report. */
 final class UndoText {
-    private static final String UNCHANGED_TITLE = "Changed verdicts that cause no change";
 
     private UndoText() {}
 
@@ -122,7 +121,7 @@ final class UndoText {
                         "compensations")
                 + formatVerdictChanges(report)
                 + formatSection(
-                        UNCHANGED_TITLE + " (`undo report --unchanged` lists them)",
+                        "Changed verdicts that cause no change (`undo report --unchanged` lists them)",
                         report.path("unchanged_totals"),
                         "reason",
                         "old_folder",
@@ -137,13 +136,14 @@ final class UndoText {
 
     static String formatMailboxReport(JsonNode report) {
         String unchanged = formatSection(
-                UNCHANGED_TITLE,
+                "Unchanged emails",
                 report.path("unchanged"),
                 "email_id",
                 "reason",
                 "old_folder",
                 "new_folder",
                 "folders",
+                "detail",
                 "subject");
         if (report.path("skipped").asBoolean()) {
             return "Undo " + formatValue(report.path("undo_id"))

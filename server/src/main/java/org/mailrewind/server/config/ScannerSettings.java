@@ -1,7 +1,9 @@
 package org.mailrewind.server.config;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code scanner} section. */
@@ -10,6 +12,12 @@ public record ScannerSettings(
                 "The address of rspamd's normal worker, such as `http://127.0.0.1:11333`. A rescan needs it on every storage node.")
         @Nullable
         URI url,
+
+        @Setting("A copy of rspamd's `mailrewind.key`, which decrypts the recorded input of each scan.") @Nullable
+        Path keyFile,
+
+        @Setting("The keys that rspamd used earlier in the retention window.")
+        List<Path> previousKeyFiles,
 
         @Setting(value = "The scans that this node has in flight.", defaultValue = "8", minimum = 1)
         int concurrency,

@@ -103,6 +103,7 @@ public final class EmailCommands {
         duplicates.recordDelivery(emailId);
         Deliver.Builder deliver = Deliver.newBuilder()
                 .setEnvelope(request.getEnvelope())
+                .setScanRecord(request.getScanRecord())
                 .setSizeBytes(IncomingEmail.getSizeBytes(request.getContent(), summary))
                 .setVerdict(limitFolderCreation(command.getVerdict()))
                 .setFilterVersion(command.getFilterVersion())

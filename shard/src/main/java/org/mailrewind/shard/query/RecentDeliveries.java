@@ -1,6 +1,7 @@
 package org.mailrewind.shard.query;
 
 import org.mailrewind.client.proto.CheckRecipient;
+import org.mailrewind.mime.ScanRecordField;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -58,7 +59,9 @@ final class RecentDeliveries {
     private static boolean matchesCheck(Deliver deliver, CheckRecipient check) {
         // size_bytes is 1 for a transaction without SIZE.
         long declaredSizeBytes = check.getSizeBytes() == 1 ? 0 : check.getSizeBytes();
-        return (declaredSizeBytes == 0 || Math.abs(deliver.getSizeBytes() - declaredSizeBytes) <= SIZE_TOLERANCE_BYTES)
+        int receivedBytes = deliver.getSizeBytes()
+                + ScanRecordField.estimateFieldBytes(deliver.getScanRecord().size());
+        return (declaredSizeBytes == 0 || Math.abs(receivedBytes - declaredSizeBytes) <= SIZE_TOLERANCE_BYTES)
                 && check.getSender().equals(deliver.getEnvelope().getSender());
     }
 }

@@ -36,6 +36,7 @@ class DistributionIT {
                 "examples/storage.yaml",
                 "monitoring/alerts.yaml",
                 "completion/mailrewind",
+                "rspamd/mailrewind.lua",
                 "docs/guide/operations.md")) {
             assertThat(root.resolve(file)).isNotEmptyFile();
         }

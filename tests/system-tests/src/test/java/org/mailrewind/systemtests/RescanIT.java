@@ -13,9 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,7 +66,7 @@ class RescanIT {
         String point = CLUSTER.setFilter(FILTER);
         assertThat(CLUSTER.execute("undo", "run", "--to", point, "--rescan").stderr())
                 .contains("scanner.url");
-        configureScanner();
+        RspamdInstance.configureNodes(CLUSTER, scannerPort);
         deliverWithWrongScore(postfixDirectory, users);
         String user = users.getFirst();
         CLUSTER.deliverRaw(user, "X-Spam: Yes\r\nX-Spamd-Result: NEWSLETTER\r\n" + Emails.build(user, "direct"));
@@ -156,15 +154,6 @@ class RescanIT {
                         .containsExactlyInAnyOrderElementsOf(stored));
     }
 
-    private void configureScanner() throws IOException {
-        for (int index = 1; index <= 3; index++) {
-            Path file = CLUSTER.getCommandLine().getCluster().resolve("config/storage" + index + ".yaml");
-            Files.writeString(
-                    file, "scanner:\n  url: http://127.0.0.1:" + scannerPort + "\n", StandardOpenOption.APPEND);
-        }
-        CLUSTER.restart();
-    }
-
     private void deliverWithWrongScore(Path directory, List<String> users) throws IOException {
         try (RspamdInstance _ = new RspamdInstance(rspamdDirectory, rspamdPort, milterPort, 9);
                 PostfixInstance postfix = new PostfixInstance(
@@ -191,13 +180,7 @@ class RescanIT {
                 assertThat(smtp.exchangeSmtp(Emails.build("list@example.org", subject) + "."))
                         .startsWith("250");
             }
-            TestCluster.waitUntil(
-                    "Postfix has delivered every email",
-                    () -> postfix.readLog()
-                                    .lines()
-                                    .filter(line -> line.contains("status=sent"))
-                                    .count()
-                            == (long) subjects.size() * users.size());
+            postfix.waitForDeliveries(subjects.size() * users.size());
         }
     }
 
@@ -221,7 +204,7 @@ class RescanIT {
                                 URI.create("http://127.0.0.1:" + rspamdPort + "/checkv2"))
                         .POST(HttpRequest.BodyPublishers.ofByteArray(email));
                 exchange.getRequestHeaders().forEach((name, values) -> {
-                    if (!name.matches("(?i)Host|Content-Length")) {
+                    if (!name.matches("(?i)Host|Content-Length|Connection")) {
                         values.forEach(value -> request.header(name, value));
                     }
                 });

@@ -1,10 +1,10 @@
 package org.mailrewind.shard.undo.rescan;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,7 +16,7 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.proto.ScanRecord;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
@@ -30,21 +30,21 @@ final class EmailScan {
     private static final Logger LOG = LoggerFactory.getLogger(EmailScan.class);
 
     /** Keeps an answer's command, and the time to apply it, small. A larger group takes several scans. */
-    private static final int MAX_DELIVERY_COUNT = 1000;
+    static final int MAX_DELIVERY_COUNT = 1000;
 
     /** Two deliveries are compared, and each is copied while it is read, stripped and sent. */
     private static final int MEMORY_PER_EMAIL_BYTE = 5;
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
-    /**
-     * The outcome for {@code deliveryCount} deliveries.
-     *
-     * @param scanned what is left to log; null if the first scan's input cannot be rebuilt
-     */
-    record Result(@Nullable ScannedEmail scanned, int deliveryCount, long durationNanos, boolean completesGroup) {}
+    /** {@code scanned} has an answer, or the reason why its deliveries keep their fields. */
+    record Result(ScannedEmail scanned, long durationNanos, boolean completesGroup) {}
 
-    private record Member(MailboxId mailboxId, EmailId emailId, Deliver deliver) {}
+    private record Member(MailboxId mailboxId, EmailId emailId, Deliver deliver) {
+        String getRecipient() {
+            return deliver.getEnvelope().getRecipient();
+        }
+    }
 
     private final ShardContext shard;
     private final SpamScanner scanner;
@@ -76,54 +76,64 @@ final class EmailScan {
                 .join();
         try (memory) {
             ScanInput input = readInput(first);
-            List<Member> equal = new ArrayList<>();
-            Set<String> recipients = new LinkedHashSet<>();
-            for (Member member : members) {
-                if (equal.size() == MAX_DELIVERY_COUNT) {
-                    break;
-                }
-                ScanInput other = equal.isEmpty() ? input : readInput(member);
-                if (other.isSameEmail(input)) {
+            ByteString encryptedRecord = input.findRecord(first.deliver());
+            ScanRecord record = scanner.getKeys().decryptRecord(encryptedRecord);
+            RecordedScan recorded = record == null ? null : RecordedScan.restore(record, input);
+            List<Member> equal = new ArrayList<>(List.of(first));
+            for (Member member : members.subList(1, members.size())) {
+                if (equal.size() < MAX_DELIVERY_COUNT && hasSameRequest(first, input, member, recorded != null)) {
                     equal.add(member);
-                    recipients.addAll(
-                            other.originalRecipients().isEmpty()
-                                    ? List.of(member.deliver().getEnvelope().getRecipient())
-                                    : other.originalRecipients());
                 }
             }
             durationNanos = 0;
-            ScannedEmail scanned = scanEmail(input, List.copyOf(recipients), equal, isNeeded);
-            return new Result(scanned, equal.size(), durationNanos, equal.size() == members.size());
-        } catch (IOException e) {
-            throw new IOException(
-                    e.getMessage() + " (email " + first.emailId() + " to "
-                            + first.deliver().getEnvelope().getRecipient() + ")",
-                    e);
-        }
-    }
-
-    private @Nullable ScannedEmail scanEmail(
-            ScanInput input, List<String> recipients, List<Member> members, BooleanSupplier isNeeded)
-            throws IOException, InterruptedException {
-        try {
-            ScanAnswer answer = Rescanner.rescan(input, recipients, request -> {
+            ScannedEmail.Builder scanned = ScannedEmail.newBuilder();
+            equal.forEach(member -> scanned.addEmailIds(member.emailId().value()));
+            Rescanner.Scanner timedScanner = request -> {
                 SpamScanner.TimedAnswer timed = scanner.scan(request, isNeeded);
                 durationNanos += timed.durationNanos();
                 return timed.reply();
-            });
-            ScannedEmail.Builder scanned = ScannedEmail.newBuilder().setAnswer(answer);
-            members.forEach(member -> scanned.addEmailIds(member.emailId().value()));
-            return scanned.build();
-        } catch (UnknownInputException e) {
-            for (Member member : members) {
-                excludedEmailIds.add(member.emailId());
-                LOG.info(
-                        "Email {} to {} keeps its scanner fields: {}",
-                        member.emailId(),
-                        member.deliver().getEnvelope().getRecipient(),
-                        e.getMessage());
+            };
+            try {
+                scanned.setAnswer(
+                        recorded != null
+                                ? recorded.rescan(timedScanner)
+                                : Rescanner.rescan(input, first.getRecipient(), timedScanner));
+            } catch (UnknownInputException e) {
+                String reason = String.valueOf(e.getMessage());
+                if (recorded == null && !encryptedRecord.isEmpty()) {
+                    reason += record == null
+                            ? ", and the key of its scan record is not in scanner.previous_key_files"
+                            : ", and its scan record describes another transaction or other content";
+                }
+                scanned.getAnswerBuilder().setExclusionReason(reason);
+                excludeMembers(equal, reason);
             }
-            return null;
+            return new Result(scanned.build(), durationNanos, equal.size() == members.size());
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + " (email " + first.emailId() + " to " + first.getRecipient() + ")", e);
+        }
+    }
+
+    /** Returns how many of the group's deliveries keep their fields, also by the decision of an earlier leader. */
+    int getExcludedCount() {
+        return excludedEmailIds.size();
+    }
+
+    private boolean hasSameRequest(Member first, ScanInput firstInput, Member other, boolean isRecorded) {
+        ScanInput otherInput = readInput(other);
+        return otherInput.isSameEmail(firstInput)
+                && otherInput.findRecord(other.deliver()).equals(firstInput.findRecord(first.deliver()))
+                && (isRecorded
+                        || otherInput
+                                .listKnownRecipients(other.getRecipient())
+                                .equals(firstInput.listKnownRecipients(first.getRecipient())));
+    }
+
+    private void excludeMembers(List<Member> members, String reason) {
+        for (Member member : members) {
+            excludedEmailIds.add(member.emailId());
+            LOG.info("Email {} to {} keeps its scanner fields: {}", member.emailId(), member.getRecipient(), reason);
         }
     }
 
@@ -137,7 +147,10 @@ final class EmailScan {
                         .getVerb()
                         .getDeliver();
                 EmailId emailId = Verbs.getEmailId(delivery.position(), deliver);
-                if (!excludedEmailIds.contains(emailId) && !RescanRows.hasAnswer(view, rescanId, emailId.value())) {
+                if (RescanRows.findExclusionReason(view, rescanId, emailId.value()) != null) {
+                    excludedEmailIds.add(emailId);
+                } else if (!excludedEmailIds.contains(emailId)
+                        && !RescanRows.hasAnswer(view, rescanId, emailId.value())) {
                     members.add(new Member(id, emailId, deliver));
                 }
             }
@@ -151,9 +164,7 @@ final class EmailScan {
                     .getEmails()
                     .readWhole(member.emailId())
                     .toByteArray();
-            return Objects.requireNonNull(
-                    ScanInput.parse(member.deliver().getEnvelope().getSender(), stored),
-                    "a selected delivery has a known client");
+            return ScanInput.parse(member.deliver().getEnvelope().getSender(), stored);
         }
     }
 

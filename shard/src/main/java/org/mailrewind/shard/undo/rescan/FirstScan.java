@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
+import org.mailrewind.mime.ScanRecordField;
 
 /**
  * What the header of a stored email records of the scan at its delivery.
@@ -88,7 +89,10 @@ record FirstScan(
 
     /** Returns whether the header shows that the first scan added {@code field}. A reply can name further fields. */
     boolean isOwnField(HeaderField field) {
-        if (hasRspamdName(field) || field.hasName(DEFAULT_SPAM_FIELD) || field.hasName(spamFieldName)) {
+        if (hasRspamdName(field)
+                || field.hasName(ScanRecordField.NAME)
+                || field.hasName(DEFAULT_SPAM_FIELD)
+                || field.hasName(spamFieldName)) {
             return true;
         }
         if (!hasResult()) {

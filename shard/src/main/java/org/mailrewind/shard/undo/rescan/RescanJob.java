@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.proto.RescanCommand;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoCommand;
@@ -23,6 +24,7 @@ import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.pacing.Pacer;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.store.ShardView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,6 +130,9 @@ final class RescanJob {
         for (long startHash = 0; startHash < Selection.HASH_LIMIT; ) {
             Selection selection = select(startHash);
             setCounts(selection.computeCounts(startedCount));
+            for (ScannedEmail exclusion : selection.listExclusions()) {
+                retry(() -> logAnswer(exclusion));
+            }
             for (List<Selection.Delivery> group : selection.getGroups()) {
                 awaitTurn(startedCount++);
                 pipeline.acquire();
@@ -160,17 +165,26 @@ final class RescanJob {
                     () -> callOn(scanner.getScanThreads(), () -> Optional.ofNullable(scan.scanNext(this::isRunning))));
             if (result.isPresent()) {
                 ScannedEmail scanned = result.get().scanned();
-                if (scanned == null) {
-                    addExcluded(result.get().deliveryCount());
-                } else {
-                    retry(() -> propose(RescanCommand.newBuilder().setScanned(scanned)));
-                }
+                retry(() -> logAnswer(scanned));
                 addTiming(result.get().durationNanos());
             }
         } while (result.isPresent() && !result.get().completesGroup());
         synchronized (this) {
             doneCount++;
+            excludedCount += scan.getExcludedCount();
         }
+    }
+
+    /** Release 0.3.0 would apply an exclusion as an answer without fields, so none is logged below feature level 4. */
+    private Object logAnswer(ScannedEmail scanned) throws InterruptedException, ExecutionException {
+        if (!scanned.getAnswer().getExclusionReason().isEmpty()) {
+            try (ShardView view = shard.openView()) {
+                if (!view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+                    return List.of();
+                }
+            }
+        }
+        return propose(RescanCommand.newBuilder().setScanned(scanned));
     }
 
     private Object propose(RescanCommand.Builder command) throws InterruptedException, ExecutionException {
@@ -256,11 +270,6 @@ final class RescanJob {
     private synchronized void setCounts(RescanProgress newCounts) {
         counts = newCounts;
         countedAtNanos = System.nanoTime();
-    }
-
-    /** An excluded delivery has no logged answer, so the job of a new leader scans and counts it again. */
-    private synchronized void addExcluded(int deliveryCount) {
-        excludedCount += deliveryCount;
     }
 
     private synchronized void addTiming(long durationNanos) {

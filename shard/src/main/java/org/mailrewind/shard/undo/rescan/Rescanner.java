@@ -14,7 +14,7 @@ import org.mailrewind.model.DomainNames;
 import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ScannerFields;
 
-/** Computes the header changes that rspamd's milter would make today to an email as it first arrived. */
+/** Computes the header changes that rspamd's milter would make today to an email without a scan record. It infers the first scan's input from the stored header. */
 final class Rescanner {
     /** Keeps an answer within one log command. */
     private static final int MAX_ANSWER_BYTES = 64 * 1024;
@@ -27,19 +27,22 @@ final class Rescanner {
 
     private Rescanner() {}
 
-    /** {@code knownRecipients} are posted unless the MTA's Received field names the transaction's only recipient. */
-    static ScanAnswer rescan(ScanInput input, List<String> knownRecipients, Scanner scanner)
+    static ScanAnswer rescan(ScanInput input, String envelopeRecipient, Scanner scanner)
             throws IOException, InterruptedException, UnknownInputException {
+        SmtpClient client = input.client();
+        if (client == null) {
+            throw new UnknownInputException(SmtpClient.UNKNOWN_REASON);
+        }
         OriginalEmail email = OriginalEmail.restore(input.content());
         String onlyRecipient = input.findOnlyRecipient();
-        List<String> recipients = onlyRecipient == null ? knownRecipients : List.of(onlyRecipient);
+        List<String> recipients = input.listKnownRecipients(envelopeRecipient);
         ByteString content = email.buildContent(_ -> false);
-        RspamdReply reply = scanner.scan(new ScanRequest(input.sender(), input.client(), recipients, content));
+        RspamdReply reply = scanner.scan(ScanRequest.fromEnvelope(input.sender(), client, recipients, content));
 
         // Only a reply shows the names of the fields that this rspamd is configured to add.
         if (email.streamUpstreamFields().map(HeaderField::getName).anyMatch(reply::replacesField)) {
             content = email.buildContent(reply::replacesField);
-            reply = scanner.scan(new ScanRequest(input.sender(), input.client(), recipients, content));
+            reply = scanner.scan(ScanRequest.fromEnvelope(input.sender(), client, recipients, content));
         }
         ScanComparison comparison = new ScanComparison(email, reply);
         comparison.checkContent();
@@ -62,7 +65,7 @@ final class Rescanner {
                             "it had an unknown recipient, whose settings may have decided the first scan");
                 }
                 if (possibleRecipients.size() > recipients.size()
-                        && !scanner.scan(new ScanRequest(input.sender(), input.client(), possibleRecipients, content))
+                        && !scanner.scan(ScanRequest.fromEnvelope(input.sender(), client, possibleRecipients, content))
                                 .isSpam()) {
                     throw new UnknownInputException("it is not spam if its To and Cc addresses were recipients");
                 }
@@ -72,7 +75,7 @@ final class Rescanner {
             ByteString flaggedContent =
                     OriginalEmail.appendSpamFlag(content, email.getFirstScan().spamFieldName());
             if (comparison.explainsFirstScan(
-                    scanner.scan(new ScanRequest(input.sender(), input.client(), recipients, flaggedContent)))) {
+                    scanner.scan(ScanRequest.fromEnvelope(input.sender(), client, recipients, flaggedContent)))) {
                 throw new UnknownInputException(
                         "the first scan may have scored and removed an upstream X-Spam or other spam_header field");
             }
@@ -111,8 +114,13 @@ final class Rescanner {
                 .filter(field -> !reply.replacesField(field.getName()))
                 .takeWhile(_ -> fields.size() <= MAX_ANSWER_BYTES)
                 .forEach(field -> fields.writeBytes(field.getRawBytes()));
-        ScanAnswer.Builder answer = ScanAnswer.newBuilder().setAddedFields(ByteString.copyFrom(fields.toByteArray()));
-        Stream.concat(reply.replacedNames().stream(), Stream.of(first.spamFieldName()))
+        return createAnswer(
+                fields.toByteArray(), Stream.concat(reply.replacedNames().stream(), Stream.of(first.spamFieldName())));
+    }
+
+    static ScanAnswer createAnswer(byte[] addedFields, Stream<String> removedNames) throws UnknownInputException {
+        ScanAnswer.Builder answer = ScanAnswer.newBuilder().setAddedFields(ByteString.copyFrom(addedFields));
+        removedNames
                 .filter(name -> !name.isEmpty() && !ScannerFields.isScannerField(name))
                 .distinct()
                 .forEach(answer::addRemovedFieldNames);
@@ -122,13 +130,13 @@ final class Rescanner {
         return answer.build();
     }
 
-    /** Returns the line of the milter's {@code spam_header}, which is in no reply, or the empty string. */
+    /** Returns the line of the milter's {@code spam_header}, which no reply lists among its fields, or the empty string. */
     private static String formatSpamField(FirstScan first, RspamdReply reply) {
         boolean hadField = !first.spamFieldName().isEmpty();
         boolean hasField = reply.action().equals(first.action())
                 ? hadField
                 : reply.isSpam() && !reply.action().equals(RspamdReply.REWRITE_SUBJECT);
-        String name = hadField ? first.spamFieldName() : FirstScan.DEFAULT_SPAM_FIELD;
+        String name = hadField ? first.spamFieldName() : reply.spamFieldName();
         boolean isInReply = HeaderBlock.of(reply.addedFields().getBytes(UTF_8)).findFirst(name) != null;
         return hasField && !isInReply ? name + ": " + (hadField ? first.spamFieldValue() : "Yes") + "\r\n" : "";
     }

@@ -1,58 +1,62 @@
 package org.mailrewind.shard.undo.rescan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.DomainNames;
 
-/** Posts emails to rspamd's {@code /checkv2}. Thread-safe. */
+/**
+ * Posts emails to rspamd's {@code /checkv2}. It uses {@link HttpURLConnection}, which writes headers in UTF-8;
+ * {@code HttpClient} cannot send an international address. Thread-safe.
+ */
 final class RspamdClient implements AutoCloseable {
     private static final int MAX_REPLY_BYTES = 1 << 20;
 
     /** rspamd refuses a request whose header exceeds 80 KiB. */
-    private static final int MAX_RECIPIENT_BYTES = 64 * 1024;
-
-    private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]");
+    private static final int MAX_ENVELOPE_BYTES = 76 * 1024;
 
     private final URI endpoint;
     private final Duration timeout;
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
+    private final RecordKeys keys;
 
-    RspamdClient(URI url, Duration timeout) {
+    /** An interrupt closes the socket of a virtual thread, which bounds a whole exchange. */
+    private final ExecutorService exchanges = Executors.newVirtualThreadPerTaskExecutor();
+
+    RspamdClient(URI url, Duration timeout, RecordKeys keys) {
         this.endpoint = URI.create(url.toString().replaceFirst("(/checkv2)?/?$", "/checkv2"));
         this.timeout = timeout;
+        this.keys = keys;
     }
 
     /** Throws {@link IOException}, with a message for the operator, if the scanner gives no verdict in time. */
-    RspamdReply scan(ScanRequest input) throws IOException, InterruptedException, UnknownInputException {
-        CompletableFuture<HttpResponse<byte[]>> exchange = http.sendAsync(
-                createRequest(input),
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_REPLY_BYTES));
+    RspamdReply scan(ScanRequest request) throws IOException, InterruptedException, UnknownInputException {
+        checkEnvelope(request);
+        Future<RspamdReply> exchange = exchanges.submit(() -> checkKey(RspamdReplies.parse(postRequest(request))));
         try {
-            HttpResponse<byte[]> response = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-            if (response.statusCode() != 200) {
-                throw new IOException("the reply has HTTP status " + response.statusCode());
-            }
-            return RspamdReplies.parse(response.body());
+            return exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
             throw createFailure("no reply within " + timeout.toMillis() + " ms (scanner.timeout)", e);
         } catch (ExecutionException e) {
-            throw createFailure(e.getCause() instanceof ConnectException ? "cannot connect" : e.getMessage(), e);
-        } catch (IOException e) {
-            throw createFailure(e.getMessage(), e);
+            throw createFailure(
+                    switch (e.getCause()) {
+                        case ConnectException _ -> "cannot connect";
+                        case IOException cause when cause.getClass() == IOException.class -> cause.getMessage();
+                        case null, default -> e.getMessage();
+                    },
+                    e);
         } finally {
             exchange.cancel(true);
         }
@@ -62,54 +66,61 @@ final class RspamdClient implements AutoCloseable {
         return new IOException("the scanner at " + endpoint + " failed: " + reason, cause);
     }
 
-    private HttpRequest createRequest(ScanRequest input) throws UnknownInputException {
-        if (input.recipients().stream()
-                        .mapToLong(recipient -> "Rcpt: \r\n".length() + recipient.length())
-                        .sum()
-                > MAX_RECIPIENT_BYTES) {
-            throw new UnknownInputException("its recipients exceed " + MAX_RECIPIENT_BYTES + " bytes");
+    private static void checkEnvelope(ScanRequest request) throws UnknownInputException {
+        long sizeBytes = 0;
+        for (Map.Entry<String, String> header : request.headers()) {
+            if (header.getValue()
+                    .chars()
+                    .anyMatch(character -> (character < ' ' && character != '\t') || character == 0x7f)) {
+                throw new UnknownInputException(
+                        "the request header " + header.getKey() + " would have a control character");
+            }
+            sizeBytes += (header.getKey() + ": " + header.getValue() + "\r\n").getBytes(UTF_8).length;
         }
-        if (NOT_PRINTABLE_ASCII.matcher(input.sender()).find()) {
-            // rspamd scores the A-label of a sender's domain differently.
-            throw new UnknownInputException("its envelope sender is not ASCII");
+        if (sizeBytes > MAX_ENVELOPE_BYTES) {
+            throw new UnknownInputException("its envelope exceeds " + MAX_ENVELOPE_BYTES + " bytes");
         }
-        SmtpClient client = input.client();
-        HttpRequest.Builder request = HttpRequest.newBuilder(endpoint)
-                // For this user agent rspamd skips greylisting, rate limits, reputation, neural training and DMARC
-                // reports. A Settings header could do that too, but it would displace the operator's own settings.
-                .header("User-Agent", "rspamc")
-                .header("Flags", client.usedTls() ? "no_stat,ssl" : "no_stat")
-                .header("X-Mailrewind-Rescan", "yes")
-                .header("IP", client.address());
-        addHeader(request, "From", input.sender().isEmpty() ? "<>" : input.sender());
-        addHeader(request, "Helo", client.helo());
-        addHeader(request, "Hostname", client.hostName());
-        addHeader(request, "User", client.user());
-        for (String recipient : input.recipients()) {
-            addHeader(request, "Rcpt", recipient);
-        }
-        return request.POST(
-                        HttpRequest.BodyPublishers.ofByteArray(input.content().toByteArray()))
-                .build();
     }
 
-    /** The HTTP client sends only ASCII, so a domain goes as its A-label. */
-    private static void addHeader(HttpRequest.Builder request, String name, String value) throws UnknownInputException {
-        if (!value.isEmpty()) {
-            int domainStart = value.lastIndexOf('@') + 1;
-            String domain = value.substring(domainStart);
-            String encoded = NOT_PRINTABLE_ASCII.matcher(domain).find()
-                    ? value.substring(0, domainStart) + DomainNames.toAscii(domain)
-                    : value;
-            if (NOT_PRINTABLE_ASCII.matcher(encoded).find()) {
-                throw new UnknownInputException("the request header " + name + " would not be ASCII");
+    /** Without the scanner's key, this node would silently take all new mail for mail without a record. */
+    private RspamdReply checkKey(RspamdReply reply) throws IOException {
+        if (!reply.keyCheck().isEmpty() && !keys.canDecrypt(reply.keyCheck())) {
+            throw new IOException("its mailrewind.key differs from this node's scanner.key_file");
+        }
+        return reply;
+    }
+
+    private byte[] postRequest(ScanRequest request) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection) endpoint.toURL().openConnection(Proxy.NO_PROXY);
+        try {
+            // For this user agent rspamd skips greylisting, rate limits, reputation, neural training and DMARC
+            // reports. A Settings header could do that too, but it would displace the operator's own settings.
+            connection.setRequestProperty("User-Agent", "rspamc");
+            connection.setRequestProperty("Content-Type", "message/rfc822");
+            connection.setRequestProperty("Connection", "close");
+            connection.setRequestProperty("X-Mailrewind-Rescan", "yes");
+            request.headers().forEach(header -> connection.addRequestProperty(header.getKey(), header.getValue()));
+            connection.setInstanceFollowRedirects(false);
+            connection.setDoOutput(true);
+            connection.setFixedLengthStreamingMode(request.content().size());
+            try (OutputStream output = connection.getOutputStream()) {
+                request.content().writeTo(output);
             }
-            request.header(name, encoded);
+            if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                throw new IOException("the reply has HTTP status " + connection.getResponseCode());
+            }
+            byte[] reply = connection.getInputStream().readNBytes(MAX_REPLY_BYTES + 1);
+            if (reply.length > MAX_REPLY_BYTES) {
+                throw new IOException("the reply exceeds " + MAX_REPLY_BYTES + " bytes");
+            }
+            return reply;
+        } finally {
+            connection.disconnect();
         }
     }
 
     @Override
     public void close() {
-        http.shutdownNow();
+        exchanges.shutdownNow();
     }
 }

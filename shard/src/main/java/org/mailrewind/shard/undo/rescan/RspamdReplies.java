@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ final class RspamdReplies {
 
     private RspamdReplies() {}
 
-    /** Throws {@link IOException} unless the reply is a verdict. */
+    /** Throws {@link IOException} unless the reply is a verdict, and has the mark of Mailrewind's module. */
     static RspamdReply parse(byte[] json) throws IOException {
         JsonNode reply;
         try {
@@ -37,13 +39,21 @@ final class RspamdReplies {
         if (!RspamdReply.SPAM_ACTIONS.contains(action) && !HAM_ACTIONS.contains(action)) {
             throw new IOException("the reply has no verdict; its action is '" + action + "'");
         }
+        String spamFieldName = reply.at("/messages/mailrewind_spam_field").asText();
+        if (!FIELD_NAME.matcher(spamFieldName).matches()) {
+            throw new IOException("the reply is not from a normal worker of rspamd that has loaded mailrewind.lua");
+        }
         StringBuilder fields = new StringBuilder();
         List<String> replacedNames = new ArrayList<>();
         for (Map.Entry<String, JsonNode> added : getProperties(reply.at("/milter/add_headers"))) {
             appendFields(added.getKey(), added.getValue(), fields);
             replacedNames.add(added.getKey());
         }
+        Map<String, Integer> removedIndexesByName = new HashMap<>();
         for (Map.Entry<String, JsonNode> removed : getProperties(reply.at("/milter/remove_headers"))) {
+            if (removed.getValue().isInt()) {
+                removedIndexesByName.put(removed.getKey(), removed.getValue().asInt());
+            }
             // Zero means every field of the name. Another index names one that the first scan has already removed.
             if (removed.getValue().asInt(-1) == 0) {
                 replacedNames.add(removed.getKey());
@@ -61,6 +71,10 @@ final class RspamdReplies {
                 scoresBySymbol,
                 fields.toString(),
                 replacedNames,
+                removedIndexesByName,
+                spamFieldName,
+                ByteString.copyFrom(Base64.getMimeDecoder()
+                        .decode(reply.at("/messages/mailrewind_key_check").asText())),
                 action.equals(RspamdReply.REWRITE_SUBJECT) ? foldValue(reply.path("subject")) : "");
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.rescan;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,9 @@ import java.util.Set;
  * @param requiredScore the threshold of the most severe action; NaN if the reply has none
  * @param addedFields whole header lines, without the milter's {@code spam_header}
  * @param replacedNames the names of the fields that rspamd adds, or removes entirely
+ * @param removedIndexesByName which field of each name the milter removes; zero means all
+ * @param spamFieldName the milter's {@code spam_header}
+ * @param keyCheck any text, encrypted with the module's key; empty if the module has no key
  * @param subject the new subject for the action {@code rewrite subject}; otherwise empty
  */
 record RspamdReply(
@@ -19,6 +23,9 @@ record RspamdReply(
         Map<String, Double> scoresBySymbol,
         String addedFields,
         List<String> replacedNames,
+        Map<String, Integer> removedIndexesByName,
+        String spamFieldName,
+        ByteString keyCheck,
         String subject) {
     static final String ADD_HEADER = "add header";
     static final String REWRITE_SUBJECT = "rewrite subject";

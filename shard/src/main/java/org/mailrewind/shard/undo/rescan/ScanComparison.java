@@ -3,6 +3,7 @@ package org.mailrewind.shard.undo.rescan;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,21 +55,27 @@ final class ScanComparison {
                         "the rescan found " + after + ", and the first scan another symbol of that kind");
             }
         }
-        for (String prefix : SIGNATURE_PREFIXES) {
-            if (!reply.scoresBySymbol().containsKey(prefix + "ALLOW")
-                    && SIGNATURE_FAILURES.stream().anyMatch(failure -> hasSymbol(prefix + failure))
-                    && (first.hasResult()
-                            ? first.scoresBySymbol().containsKey(prefix + "ALLOW")
-                            : email.hasBrokenLine())) {
-                throw new UnknownInputException("its signature no longer gets " + prefix + "ALLOW");
-            }
-        }
+        checkSignatures(
+                reply,
+                symbol -> first.hasResult() ? first.scoresBySymbol().containsKey(symbol) : email.hasBrokenLine());
         // A reply has only the highest threshold, so the action for another score is known only above that.
         double drift = computeDateDrift();
         if (drift > 0
                 ? reply.isSpam() && !(reply.score() - drift >= reply.requiredScore())
                 : drift < 0 && first.isSpam() && !reply.isSpam()) {
             throw new UnknownInputException("the age of its Date field can decide the action");
+        }
+    }
+
+    /** A signature also fails once it has expired, or once its key has left the DNS. */
+    static void checkSignatures(RspamdReply reply, Predicate<String> wasInFirstScan) throws UnknownInputException {
+        Set<String> symbols = reply.scoresBySymbol().keySet();
+        for (String prefix : SIGNATURE_PREFIXES) {
+            if (!symbols.contains(prefix + "ALLOW")
+                    && SIGNATURE_FAILURES.stream().anyMatch(failure -> symbols.contains(prefix + failure))
+                    && wasInFirstScan.test(prefix + "ALLOW")) {
+                throw new UnknownInputException("its signature no longer gets " + prefix + "ALLOW");
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.rescan;
 
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.RescanProgress;
@@ -23,6 +26,8 @@ import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -54,6 +59,7 @@ final class Selection {
     private final long startHash;
     private final PositionRange range;
     private final NavigableMap<Long, List<Delivery>> groupsByHash = new TreeMap<>();
+    private final NavigableMap<Long, Long> excludedIdsByHash = new TreeMap<>();
     private long endHash = HASH_LIMIT;
     private int keptCount;
     private long selectedCount;
@@ -99,6 +105,17 @@ final class Selection {
     /** Returns the groups in an order that is random with respect to size, mailbox and time. */
     Collection<List<Delivery>> getGroups() {
         return groupsByHash.values();
+    }
+
+    /** Returns this pass's deliveries that have neither a scan record nor a known client, in batches for the log. */
+    List<ScannedEmail> listExclusions() {
+        return excludedIdsByHash.values().stream()
+                .gather(Gatherers.windowFixed(EmailScan.MAX_DELIVERY_COUNT))
+                .map(emailIds -> ScannedEmail.newBuilder()
+                        .addAllEmailIds(emailIds)
+                        .setAnswer(ScanAnswer.newBuilder().setExclusionReason(SmtpClient.UNKNOWN_REASON))
+                        .build())
+                .toList();
     }
 
     long getEndHash() {
@@ -165,21 +182,44 @@ final class Selection {
 
     private void addDelivery(MailboxId mailboxId, DeliveryOutline delivery, byte[] header) {
         ScanInput input = ScanInput.parse(delivery.parseEnvelope().getSender(), header);
-        if (input == null) {
+        ByteString record = input.findRecord(delivery.parseDeliver());
+        boolean isExcluded = record.isEmpty() && input.client() == null;
+        long hash;
+        if (isExcluded) {
             unknownClientCount++;
+            hash = Math.floorMod(HashCommon.murmurHash3(delivery.getPosition()), HASH_LIMIT);
+        } else {
+            selectedCount++;
+            ByteString envelopeKey = record.isEmpty()
+                    ? ByteString.copyFromUtf8(
+                            input.listKnownRecipients(delivery.parseEnvelope().getRecipient())
+                                    .toString())
+                    : record;
+            hash = Math.floorMod(input.computeHash(envelopeKey) + delivery.getSizeBytes() - header.length, HASH_LIMIT);
+        }
+        if (hash < startHash || hash >= endHash) {
             return;
         }
-        selectedCount++;
-        long hash = Math.floorMod(input.computeHash() + delivery.getSizeBytes() - header.length, HASH_LIMIT);
-        if (hash >= startHash && hash < endHash) {
+        if (isExcluded) {
+            excludedIdsByHash.put(hash, delivery.getEmailId().value());
+        } else {
             groupsByHash
                     .computeIfAbsent(hash, _ -> new ArrayList<>(1))
                     .add(new Delivery(mailboxId.value(), delivery.getPosition()));
             keptCount++;
         }
-        while (keptCount > maxDeliveryCount && groupsByHash.size() > 1) {
-            endHash = groupsByHash.lastKey();
+        narrowHashRange();
+    }
+
+    private void narrowHashRange() {
+        if (excludedIdsByHash.size() > maxDeliveryCount) {
+            endHash = excludedIdsByHash.lastKey();
+        }
+        while (!groupsByHash.isEmpty()
+                && (groupsByHash.lastKey() >= endHash || (keptCount > maxDeliveryCount && groupsByHash.size() > 1))) {
+            endHash = Math.min(endHash, groupsByHash.lastKey());
             keptCount -= groupsByHash.pollLastEntry().getValue().size();
         }
+        excludedIdsByHash.tailMap(endHash).clear();
     }
 }

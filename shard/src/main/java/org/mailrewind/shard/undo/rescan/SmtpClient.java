@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param user empty unless the field names an authenticated user
  */
 record SmtpClient(String address, String helo, String hostName, String user, boolean usedTls) {
+    static final String UNKNOWN_REASON = "no Received field shows the address and login of its client";
+
     private static final int MAX_FIELD_LENGTH = 4096;
     private static final String ADDRESS = "\\[(?i:IPv6:)?(?<address>[0-9A-Fa-f:.]+)](?::\\d+)?";
 

@@ -19,13 +19,15 @@ public final class SpamScanner implements AutoCloseable {
 
     private final ScannerOptions options;
     private final @Nullable RspamdClient client;
+    private final RecordKeys keys;
     private final Semaphore slots;
     private final ExecutorService selectionThreads;
     private final ExecutorService scanThreads;
 
     public SpamScanner(ScannerOptions options) {
         this.options = options;
-        client = options.url() == null ? null : new RspamdClient(options.url(), options.timeout());
+        keys = new RecordKeys(options.keys());
+        client = options.url() == null ? null : new RspamdClient(options.url(), options.timeout(), keys);
         slots = new Semaphore(options.concurrency(), true);
         selectionThreads = createPool(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
@@ -40,6 +42,10 @@ public final class SpamScanner implements AutoCloseable {
                 threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threads);
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    RecordKeys getKeys() {
+        return keys;
     }
 
     int getConcurrency() {

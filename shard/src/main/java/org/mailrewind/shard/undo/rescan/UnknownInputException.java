@@ -4,7 +4,7 @@ package org.mailrewind.shard.undo.rescan;
 final class UnknownInputException extends Exception {
     private static final long serialVersionUID = 1;
 
-    /** {@code reason} is logged, so it must not quote the email. */
+    /** {@code reason} is logged and shown to operators, so it must not quote the email. */
     UnknownInputException(String reason) {
         super(reason);
     }

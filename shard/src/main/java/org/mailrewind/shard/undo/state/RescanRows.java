@@ -54,13 +54,25 @@ public final class RescanRows {
         return reader.findExtensionRow(getKey(rescanId, emailId)) != null;
     }
 
+    /** Returns null if the rescan did not select the email, or excluded it. */
     public static @Nullable ScanAnswer findAnswer(ShardReader reader, long rescanId, long emailId) {
+        ScanAnswer row = findRow(reader, rescanId, emailId);
+        return row != null && row.getExclusionReason().isEmpty() ? row : null;
+    }
+
+    /** Returns why a selected email keeps its fields, or null if it does not. */
+    public static @Nullable String findExclusionReason(ShardReader reader, long rescanId, long emailId) {
+        ScanAnswer row = findRow(reader, rescanId, emailId);
+        return row == null || row.getExclusionReason().isEmpty() ? null : row.getExclusionReason();
+    }
+
+    private static @Nullable ScanAnswer findRow(ShardReader reader, long rescanId, long emailId) {
         ByteString row = reader.findExtensionRow(getKey(rescanId, emailId));
         if (row == null) {
             return null;
         }
         ScanAnswer answer = UndoRows.parse(ScanAnswer.parser(), row);
-        return answer.getSameAsEmailId() == 0 ? answer : findAnswer(reader, rescanId, answer.getSameAsEmailId());
+        return answer.getSameAsEmailId() == 0 ? answer : findRow(reader, rescanId, answer.getSameAsEmailId());
     }
 
     /** An email's first answer stays, and a finished rescan takes no more, so every replay sees the same answers. */

@@ -1,29 +1,47 @@
 package org.mailrewind.shard.undo.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UnchangedDelivery;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.client.proto.VerdictChange;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.NoChangeReason;
+import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.replay.ChangesJson;
+import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.query.MailboxScan;
 import org.mailrewind.shard.query.PageToken;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
 
 /**
- * Reports the emails whose changed verdict causes no change. An undo stores only their totals, so a listing replays the
- * mailboxes again.
+ * Reports the emails whose changed verdict causes no change, and those that a rescan excluded. An undo stores only
+ * the totals of the former, so a listing replays the mailboxes again.
  */
 final class UnchangedEmails {
-    /** In the rows of a {@link MailboxScan}'s budget. It limits a page to 2,000 emails. */
+    /** In the rows of a {@link MailboxScan}'s budget, which a full page exhausts. */
     private static final int LISTED_EMAIL_COST = 100;
+
+    private static final int MAX_PAGE_EMAIL_COUNT = 2000;
 
     private record TotalKey(NoChangeReason reason, String oldFolder, String newFolder) {}
 
@@ -52,25 +70,73 @@ final class UnchangedEmails {
                     || (!undo.willCutOver(account.address()) && undo.findCutoverPosition(mailbox) == 0)) {
                 return PageToken.MAILBOX_END;
             }
-            MailboxReplayer replayer = undo.replayMailbox(account.address(), mailbox, budget);
-            for (UnchangedEmail email : replayer.listUnchangedEmails()) {
+            List<UnchangedEmail> replayed = List.of();
+            if (!reason.equals(NoChangeReason.NOT_RESCANNED.getName())) {
+                MailboxReplayer replayer = undo.replayMailbox(account.address(), mailbox, budget);
+                replayed = replayer.listUnchangedEmails();
+                scan.charge(replayer.getVerbCount());
+            }
+            for (UnchangedEmail email : addNotRescanned(replayed, undo, mailbox, () -> scan.charge(1))) {
                 if (email.emailId().value() > lastEmailId
                         && (reason.isEmpty() || reason.equals(email.reason().getName()))) {
-                    response.getUndoMailboxBuilder().addUnchanged(describeEmail(email, account.address(), mailbox));
+                    response.getUndoMailboxBuilder()
+                            .addUnchanged(describeEmail(email, undo, account.address(), mailbox));
                     scan.charge(LISTED_EMAIL_COST);
-                    if (scan.isExhausted()) {
+                    if (response.getUndoMailboxBuilder().getUnchangedCount() == MAX_PAGE_EMAIL_COUNT) {
                         return email.emailId().value();
                     }
                 }
             }
-            scan.charge(replayer.getVerbCount());
             return PageToken.MAILBOX_END;
         });
         return response.setNextPage(nextPage).build();
     }
 
-    static UnchangedDelivery describeEmail(UnchangedEmail email, String address, StoredMailbox mailbox) {
+    /** Returns {@code replayed} and the emails that the undo's rescan excluded, once each and by email id. */
+    static Collection<UnchangedEmail> addNotRescanned(
+            List<UnchangedEmail> replayed, InspectedUndo undo, StoredMailbox mailbox, Runnable onRecordRead) {
+        if (!undo.repair().getRepair().hasRescan()) {
+            return replayed;
+        }
+        Map<EmailId, UnchangedEmail> emailsById = new TreeMap<>();
+        replayed.forEach(email -> emailsById.put(email.emailId(), email));
+        PositionRange range = ShardPlan.getRescanRange(undo.repair());
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(range.after())) {
+            history.forEachRemaining(record -> {
+                onRecordRead.run();
+                if (record.getVerb().hasDeliver() && range.contains(record.getPosition())) {
+                    Deliver deliver = record.getVerb().getDeliver();
+                    EmailId emailId = Verbs.getEmailId(record.getPosition(), deliver);
+                    if (findExclusionReason(emailId, undo, mailbox) != null) {
+                        emailsById.putIfAbsent(emailId, createNotRescanned(emailId, deliver, mailbox));
+                    }
+                }
+            });
+        }
+        return emailsById.values();
+    }
+
+    private static UnchangedEmail createNotRescanned(EmailId emailId, Deliver deliver, StoredMailbox mailbox) {
+        Set<String> folders = new TreeSet<>();
+        for (int ordinal = 0; ordinal < Math.max(1, deliver.getFoldersCount()); ordinal++) {
+            StoredMessage message = mailbox.getMessages().find(MessageId.of(emailId.value(), ordinal));
+            if (message != null) {
+                folders.add(mailbox.getFolders().get(message.folderId()).getName());
+            }
+        }
+        String folder = FilterEvaluator.getFirstFolder(deliver.getVerdict());
+        return new UnchangedEmail(emailId, folder, folder, NoChangeReason.NOT_RESCANNED, List.copyOf(folders));
+    }
+
+    private static @Nullable String findExclusionReason(EmailId emailId, InspectedUndo undo, StoredMailbox mailbox) {
+        return RescanRows.findExclusionReason(
+                mailbox.getShard(), RescanRows.getRescanId(undo.repair()), emailId.value());
+    }
+
+    static UnchangedDelivery describeEmail(
+            UnchangedEmail email, InspectedUndo undo, String address, StoredMailbox mailbox) {
         return UnchangedDelivery.newBuilder()
+                .setDetail(Objects.requireNonNullElse(findExclusionReason(email.emailId(), undo, mailbox), ""))
                 .setAddress(address)
                 .setEmailId(email.emailId().value())
                 .setEmailIdSalt(

@@ -113,9 +113,9 @@ public final class UndoInspector {
             if (cutover == null) {
                 diff = replayer.computeDiff(mailbox);
             }
-            replayer.listUnchangedEmails()
-                    .forEach(email ->
-                            result.addUnchanged(UnchangedEmails.describeEmail(email, request.getAddress(), mailbox)));
+            UnchangedEmails.addNotRescanned(replayer.listUnchangedEmails(), undo, mailbox, () -> budget.charge(0))
+                    .forEach(email -> result.addUnchanged(
+                            UnchangedEmails.describeEmail(email, undo, request.getAddress(), mailbox)));
         }
         budget.charge(estimateSizeBytes(diff.getChangesCount(), diff));
         describeNotice(diff, result);

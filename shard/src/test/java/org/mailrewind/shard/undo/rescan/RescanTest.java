@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.rescan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
@@ -54,6 +55,8 @@ class RescanTest {
     private static final String ANN = "ann@example.org";
     private static final String BOB = "bob@example.org";
     private static final String RECEIVED = "Received: from helo.test (host.test [192.0.2.1]) by mx (Postfix)\r\n";
+    private static final String ALIAS = "team@example.org";
+    private static final String RECEIVED_FOR_ALIAS = RECEIVED.replace("\r\n", " for <" + ALIAS + ">; date\r\n");
 
     private final List<Headers> requests = new CopyOnWriteArrayList<>();
     private final UndoDirective.Builder directive = UndoDirective.newBuilder()
@@ -72,7 +75,7 @@ class RescanTest {
         scanner = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/checkv2", this::answerScan);
         scanner.start();
-        ScannerOptions options = new ScannerOptions(getScannerUrl(), 2, Duration.ofMinutes(1));
+        ScannerOptions options = new ScannerOptions(getScannerUrl(), 2, Duration.ofMinutes(1), List.of());
         service = new UndoService(UndoOptions.defaults(), options, new SimpleMeterRegistry());
         shard = new EmbeddedShard(ShardOptions.defaults(directory), created -> {
             context = created;
@@ -92,9 +95,9 @@ class RescanTest {
 
     @Test
     void equalEmailsShareAScanAndOthersDoNot() {
-        deliver(ANN, RECEIVED, "same");
-        deliver(BOB, RECEIVED, "same");
-        deliver(BOB, RECEIVED, "diff");
+        deliver(ANN, RECEIVED_FOR_ALIAS, "same");
+        deliver(BOB, RECEIVED_FOR_ALIAS, "same");
+        deliver(BOB, RECEIVED_FOR_ALIAS, "diff");
         deliver(BOB, "", "unknown client");
         setRepair(createRescan(""));
         deliver(BOB, RECEIVED, "after the repair");
@@ -106,7 +109,7 @@ class RescanTest {
         assertThat(progress.getRescan().getUnknownClientDeliveries()).isEqualTo(1);
         assertThat(requests)
                 .map(request -> Set.copyOf(request.get("Rcpt")))
-                .containsExactlyInAnyOrder(Set.of(ANN, BOB), Set.of(BOB));
+                .containsExactlyInAnyOrder(Set.of(ALIAS), Set.of(ALIAS));
         assertThat(requests.getFirst().getFirst("IP")).isEqualTo("192.0.2.1");
     }
 
@@ -155,7 +158,7 @@ class RescanTest {
     @Test
     void deliveryWithUnknownInputKeepsItsVerdictAndIsCounted() {
         deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) with ESMTPSA"), "login unknown");
-        deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) for <jörg@example.org>; date"), "not ASCII");
+        deliver(ANN, RECEIVED + "Subject: *** SPAM *** a\r\n", "unknown subject");
         deliver(ANN, RECEIVED.replace("(Postfix)", "(Postfix) for <abuse@example.org>; date"), "alias");
         setRepair(createRescan(""));
 
@@ -165,10 +168,21 @@ class RescanTest {
         assertThat(progress.getRescan().getSelectedDeliveries()).isEqualTo(1);
         assertThat(progress.getRescan().getUnknownClientDeliveries()).isEqualTo(2);
         assertThat(requests).map(request -> request.get("Rcpt")).containsExactly(List.of("abuse@example.org"));
+        for (InspectUndo.Builder query : List.of(
+                InspectUndo.newBuilder(),
+                InspectUndo.newBuilder().setAddress(ANN),
+                InspectUndo.newBuilder().setUnchangedReason("not-rescanned"))) {
+            assertThat(listUnchanged(query))
+                    .containsExactly(
+                            "not-rescanned [Junk] " + SmtpClient.UNKNOWN_REASON,
+                            "not-rescanned [Junk] no X-Rspamd-Action field shows which scanner rewrote its subject");
+        }
+        assertThat(listUnchanged(InspectUndo.newBuilder().setUnchangedReason("flagged")))
+                .isEmpty();
     }
 
     @Test
-    void everyOriginalRecipientSharesOneScan() {
+    void recipientsDoNotDependOnTheOtherDeliveriesInTheShard() {
         List<String> aliases = LongStream.range(0, 120)
                 .mapToObj(index -> "alias" + index + "@example.org")
                 .toList();
@@ -177,11 +191,7 @@ class RescanTest {
         setRepair(createRescan(""));
 
         assertThat(listMoves(commit())).containsExactly("2 from Junk to INBOX");
-        assertThat(requests).hasSize(1);
-        assertThat(requests.getFirst().get("Rcpt"))
-                .hasSize(121)
-                .containsAll(aliases)
-                .contains(BOB);
+        assertThat(requests).map(request -> request.get("Rcpt")).containsExactlyInAnyOrder(aliases, List.of(BOB));
     }
 
     @Test
@@ -237,15 +247,16 @@ class RescanTest {
     @Test
     void unfinishedReplyTimesOut() {
         isHanging = true;
-        try (RspamdClient client = new RspamdClient(getScannerUrl(), Duration.ofMillis(100))) {
-            ScanRequest request = new ScanRequest(
+        try (RspamdClient client =
+                new RspamdClient(getScannerUrl(), Duration.ofMillis(100), new RecordKeys(List.of()))) {
+            ScanRequest request = ScanRequest.fromEnvelope(
                     "joerg@example.org",
                     new SmtpClient("192.0.2.1", "helo.test", "", "", false),
                     List.of("joerg@bücher.example"),
                     ByteString.EMPTY);
             assertThatThrownBy(() -> client.scan(request)).hasMessageContaining("no reply within 100 ms");
-            assertThatThrownBy(() -> client.scan(
-                            new ScanRequest("joerg@bücher.example", request.client(), List.of(ANN), ByteString.EMPTY)))
+            assertThatThrownBy(() ->
+                            client.scan(new ScanRequest(List.of(Map.entry("Helo", "a\r\nUser: b")), ByteString.EMPTY)))
                     .isInstanceOf(UnknownInputException.class);
         }
     }
@@ -269,20 +280,35 @@ class RescanTest {
     @Test
     void boundedPassesFindEachGroupOnce() {
         for (int index = 0; index < 20; index++) {
-            deliver(ANN, RECEIVED + "Subject: " + index + "\r\n", "body");
-            deliver(BOB, RECEIVED + "Subject: " + index + "\r\n", "body");
+            deliver(ANN, RECEIVED_FOR_ALIAS + "Subject: " + index + "\r\n", "body");
+            deliver(BOB, RECEIVED_FOR_ALIAS + "Subject: " + index + "\r\n", "body");
+            for (int copyIndex = 0; copyIndex < 3; copyIndex++) {
+                deliver(BOB, "", "unknown client");
+            }
         }
         setRepair(createRescan(""));
+        List<Long> excludedIds = new ArrayList<>();
         List<List<Selection.Delivery>> groups = new ArrayList<>();
         try (ShardView view = context.openView()) {
             for (long startHash = 0; startHash < Selection.HASH_LIMIT; ) {
                 Selection pass = new Selection(UndoRows.readState(view), startHash, 7).read(context, () -> false);
                 assertThat(pass.getGroups()).hasSizeLessThanOrEqualTo(3);
                 groups.addAll(pass.getGroups());
+                pass.listExclusions().forEach(exclusion -> excludedIds.addAll(exclusion.getEmailIdsList()));
                 startHash = pass.getEndHash();
             }
         }
+        assertThat(excludedIds).hasSize(60).doesNotHaveDuplicates();
         assertThat(groups).hasSize(20).doesNotHaveDuplicates().allMatch(group -> group.size() == 2);
+    }
+
+    private List<String> listUnchanged(InspectUndo.Builder query) {
+        ControlRequest request = ControlRequest.newBuilder()
+                .setInspectUndo(query.setUndo(directive.getUndo()))
+                .build();
+        return shard.call(request, Duration.ofMinutes(1)).join().getUndoMailbox().getUnchangedList().stream()
+                .map(email -> email.getReason() + " " + email.getFoldersList() + " " + email.getDetail())
+                .toList();
     }
 
     private URI getScannerUrl() {
@@ -293,7 +319,7 @@ class RescanTest {
         requests.add(exchange.getRequestHeaders());
         exchange.sendResponseHeaders(200, 0);
         if (!isHanging) {
-            exchange.getResponseBody().write(("{\"action\": \"" + action + "\"}").getBytes(UTF_8));
+            exchange.getResponseBody().write(RspamdRepliesTest.markReply("{'action': '" + action + "'}"));
             exchange.close();
         }
     }

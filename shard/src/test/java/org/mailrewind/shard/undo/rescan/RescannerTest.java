@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,7 +139,7 @@ class RescannerTest {
     void possiblyExemptRecipientRejectsTheReply() {
         assertThatThrownBy(() -> rescan(
                         "Cc: abuse@example.org||",
-                        request -> request.recipients().contains("abuse@example.org") ? HAM : SPAM))
+                        request -> request.headers().contains(Map.entry("Rcpt", "abuse@example.org")) ? HAM : SPAM))
                 .hasMessageContaining("To and Cc");
         assertThatThrownBy(() -> rescan(
                         "Subject: a||", "{'action': 'add header', 'milter': {'add_headers': {'X-Spamd-Result': 'x'}}}"))
@@ -286,10 +287,9 @@ class RescannerTest {
         ScanInput input = ScanInput.parse(
                 sender,
                 (traceFields + "Received: from a (a [192.0.2.1]) by " + mtaName + "\r\n" + content).getBytes(UTF_8));
-        ScanAnswer answer = Rescanner.rescan(input, List.of(recipient), request -> {
+        ScanAnswer answer = Rescanner.rescan(input, recipient, request -> {
             requests.add(request);
-            return RspamdReplies.parse(
-                    createReply.apply(request).replace('\'', '"').getBytes(UTF_8));
+            return RspamdReplies.parse(RspamdRepliesTest.markReply(createReply.apply(request)));
         });
         return new String(ScannerFields.replace(content.getBytes(UTF_8), answer), UTF_8).replace("\r\n", "|");
     }

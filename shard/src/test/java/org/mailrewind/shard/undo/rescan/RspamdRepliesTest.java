@@ -39,7 +39,20 @@ class RspamdRepliesTest {
         assertThatThrownBy(() -> parse(json)).isInstanceOf(IOException.class);
     }
 
+    @Test
+    void scannerWithoutTheModuleIsRefused() {
+        assertThatThrownBy(() -> RspamdReplies.parse("{\"action\": \"no action\"}".getBytes(UTF_8)))
+                .hasMessageContaining("mailrewind.lua");
+    }
+
     private static RspamdReply parse(String json) throws IOException {
-        return RspamdReplies.parse(json.replace('\'', '"').getBytes(UTF_8));
+        return RspamdReplies.parse(markReply(json));
+    }
+
+    /** Adds the module's mark to {@code json}, in which a single quote stands for a double one. */
+    static byte[] markReply(String json) {
+        return json.replaceFirst("\\{'", "{'messages': {'mailrewind_spam_field': 'X-Spam'}, '")
+                .replace('\'', '"')
+                .getBytes(UTF_8);
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,13 +60,14 @@ class ScanInputTest {
 
     @Test
     void neitherTheOwnFieldNorTheSendersNamesTheClient() {
-        assertThat(parse("Subject: direct\r\n\r\n")).isNull();
-        assertThat(parse("Received: by mx (Postfix, from userid 0)\r\nReceived: from a (a [192.0.2.1])\r\n\r\n"))
+        assertThat(parse("Subject: direct\r\n\r\n").client()).isNull();
+        assertThat(parse("Received: by mx (Postfix, from userid 0)\r\nReceived: from a (a [192.0.2.1])\r\n\r\n")
+                        .client())
                 .isNull();
-        assertThat(parse("Received: from a (a [192.0.2.999])\r\n\r\n")).isNull();
+        assertThat(parse("Received: from a (a [192.0.2.999])\r\n\r\n").client()).isNull();
     }
 
-    private static @Nullable ScanInput parse(String received) {
+    private static ScanInput parse(String received) {
         return ScanInput.parse("s@example.org", (OWN_TRACE + received).getBytes(UTF_8));
     }
 }

@@ -1,0 +1,299 @@
+package org.mailrewind.systemtests;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.PostfixInstance;
+import org.mailrewind.systemtests.fixture.RelayGuide;
+import org.mailrewind.systemtests.fixture.RspamdInstance;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
+
+/** Postfix and rspamd with the settings of {@link RelayGuide}: refusals, scan records, and rescans with and without one. */
+class RelayGuideIT {
+    @AutoClose
+    private static final TestCluster CLUSTER = TestCluster.start("--shards", "3", "--frontends", "1");
+
+    private static final int RSPAMD_PORT = CLUSTER.getBasePort() + 200;
+    private static final int MILTER_PORT = RSPAMD_PORT + 1;
+    private static final int POSTFIX_PORT = RSPAMD_PORT + 2;
+    private static final String REMOTE_CLIENT = "ADDR=192.0.2.7 NAME=mail.example.org";
+    private static final String HIDDEN_RECIPIENTS = "undisclosed-recipients:;";
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private RspamdInstance rspamd;
+
+    @AutoClose
+    private PostfixInstance postfix;
+
+    private String point;
+    private int recipientCount;
+
+    @BeforeAll
+    static void configureCluster() throws IOException {
+        CLUSTER.setFilter(RelayGuide.readCodeBlock("fileinto"));
+        RspamdInstance.configureNodes(CLUSTER, RSPAMD_PORT);
+    }
+
+    @BeforeEach
+    void startRelay() throws IOException {
+        point = CLUSTER.createSnapshot();
+        rspamd = new RspamdInstance(directory.resolve("rspamd"), RSPAMD_PORT, MILTER_PORT, 0.5);
+        postfix = new PostfixInstance(
+                directory,
+                POSTFIX_PORT,
+                CLUSTER.getAddress("lmtp", 0),
+                RelayGuide.readCodeBlock("virtual_transport")
+                        .replace(":24", ":" + CLUSTER.getAddress("lmtp", 0).getPort()),
+                RelayGuide.readCodeBlock("smtpd_milters").replace(":11332", ":" + MILTER_PORT),
+                "smtpd_authorized_xclient_hosts = 127.0.0.1",
+                "default_transport = discard",
+                "relay_domains = example.net",
+                "relay_transport = discard",
+                "mydestination = relay.example.org",
+                "mail_spool_directory = " + directory);
+    }
+
+    @Test
+    void deletedMailboxIsRefusedInsteadOfBounced() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        CLUSTER.run("mailbox", "delete", user);
+        // The guide promises 5 s, and Postfix counts whole seconds.
+        Thread.sleep(Duration.ofSeconds(6));
+
+        try (Transcript smtp = startTransaction(REMOTE_CLIENT, Emails.SENDER)) {
+            assertThat(smtp.exchangeSmtp("RCPT TO:<" + user + ">")).startsWith("550");
+            assertThat(smtp.exchangeSmtp("RCPT TO:<nobody@example.com>")).startsWith("550");
+        }
+    }
+
+    @Test
+    void localDeliveryWorksAndOnlyUsersMayRelay() throws Exception {
+        sendEmail(List.of("root@relay.example.org"), Emails.build("root@relay.example.org", "Cron"));
+        assertThat(directory.resolve("root")).content().contains("Subject: Cron");
+
+        String outside = "friend@outside.example";
+        sendEmail("ADDR=127.0.0.2", "ann@example.com", List.of(outside), Emails.build(outside, "Lunch"));
+        try (Transcript smtp = startTransaction(REMOTE_CLIENT, Emails.SENDER)) {
+            assertThat(smtp.exchangeSmtp("RCPT TO:<" + outside + ">")).contains("Relay access denied");
+        }
+    }
+
+    @Test
+    void scanContinuesAboveTheSpamThreshold() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        sendEmail(List.of(user), Emails.build(user, "Blocklisted"));
+
+        assertThat(listSymbols(fetchEmails(user, "Junk"))).containsAll(listSymbols(fetchEmails(user, "INBOX")));
+    }
+
+    @Test
+    void blindCopiesOfSpamMoveInEveryScopeAndShard() throws Exception {
+        List<String> users = CLUSTER.createMailboxes(4);
+        sendEmail(users, Emails.build(HIDDEN_RECIPIENTS, "Newsletter"));
+        restartRspamd(9, RspamdInstance.KEY);
+
+        assertThat(runRescan("--mailbox", users.getFirst()).get("changes").asInt())
+                .isEqualTo(1);
+        JsonNode undo = runRescan();
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(3);
+        assertThat(undo.at("/rescan/scans_done").asInt()).isLessThanOrEqualTo(3);
+        assertThat(CLUSTER.run("undo", "verify").at("/verification/state").asText())
+                .isEqualTo("passed");
+        for (String user : users) {
+            try (MailClient client = CLUSTER.login(user)) {
+                assertThat(client.listSubjects("Junk")).containsExactly("Newsletter");
+            }
+            assertThat(fetchEmails(user, "Junk")).doesNotContainIgnoringCase("X-Mailrewind");
+        }
+    }
+
+    @Test
+    void blindCopiesWithoutARecordAreListedInEveryShard() throws Exception {
+        List<String> users = CLUSTER.createMailboxes(4);
+        restartRspamd(0.5, "");
+        sendEmail(users, Emails.build(HIDDEN_RECIPIENTS, "Newsletter"));
+        restartRspamd(9, RspamdInstance.KEY);
+
+        assertThat(runRescan().get("changes").asInt()).isZero();
+
+        assertThat(directory.resolve("rspamd/rspamd.log")).content().contains("mailrewind.lua writes no scan records");
+        JsonNode listing = CLUSTER.run("undo", "report", "--unchanged");
+        assertThat(listing.findValuesAsText("mailbox")).containsExactlyInAnyOrderElementsOf(users);
+        assertThat(listing.findValuesAsText("detail")).allMatch(detail -> detail.contains("unknown recipient"));
+    }
+
+    @Test
+    void rescanRepeatsTheInputAndResultOfTheFirstScan() throws Exception {
+        String user = CLUSTER.createMailbox();
+        List<String> onlyUser = List.of(user);
+        String email = Emails.build(user, "Lottery");
+        for (String content : List.of(
+                "X-Spam: Yes\r\nX-Spamd-Result: upstream\r\nX-Spam-Flag: YES\r\n" + email,
+                "X-Mailrewind-Scan: AAAA\r\nX-Mailrewind_Scan: BBBB\r\nX-Mailrewind-Undo: u1\r\n" + email,
+                "A:b\r\nB:\tc\r\nC:   d \r\n e\r\nD:\r\nE:\r\n f\r\nF : g\r\nA:b\r\nG: größer\r\nBcc: x@y\r\n" + email,
+                "Return-Path: <a@b>\r\nDelivered-To: c@d\r\nReceived: from a (a [192.0.2.9]) by b id 1\r\n" + email,
+                "Long: " + "x".repeat(3000) + "\r\n" + email + "y".repeat(5000) + "\r\n..dot\r\n\r\n",
+                email + "spooled to a file\r\n".repeat(60_000),
+                "Subject: no body\r\n",
+                "\r\nno header\r\n",
+                Emails.build(user, "=?UTF-8?Q?Rewrite_=C3=A4?="))) {
+            sendEmail(onlyUser, content);
+        }
+        sendEmail(REMOTE_CLIENT, "", List.of(user.replace("@", "+tag@"), "\"a b\"@example.net"), email);
+        sendEmail(
+                REMOTE_CLIENT, encodeUtf8("jörg@bücher.example"), List.of(user, encodeUtf8("zoë@example.net")), email);
+        sendEmail(List.of(user, RspamdInstance.EXEMPT_RECIPIENT), email);
+        List<String> manyRecipients = new ArrayList<>(onlyUser);
+        IntStream.range(1, 1000).forEach(index -> manyRecipients.add("recipient" + index + "@example.net"));
+        sendEmail("ADDR=127.0.0.2 NAME=[UNAVAILABLE] LOGIN=ann", Emails.SENDER, manyRecipients, email);
+        // rspamd adds DATE_IN_PAST after 24 hours, which end between the scans.
+        String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(
+                ZonedDateTime.now(ZoneOffset.UTC).minusDays(1).plusSeconds(3));
+        sendEmail(onlyUser, "Date: " + date + "\r\nSubject: late\r\n\r\ntext\r\n");
+        Thread.sleep(Duration.ofSeconds(4));
+        List<String> firstScans = rspamd.listScans();
+        restartRspamd(0.5, RspamdInstance.KEY);
+
+        JsonNode undo = runRescan();
+
+        assertThat(rspamd.listScans()).containsExactlyInAnyOrderElementsOf(firstScans);
+        assertThat(undo.at("/rescan/selected").asInt()).isEqualTo(14);
+        assertThat(undo.get("changes").asInt()).isZero();
+    }
+
+    @Test
+    void recordIsUnreadableAndValidOnlyForItsOwnTransactionAndContent() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of("root@relay.example.org", "secret@example.net"), Emails.build(HIDDEN_RECIPIENTS, "Lunch"));
+        String mbox = Files.readString(directory.resolve("root"));
+        String relayed =
+                mbox.substring(mbox.indexOf("Received: "), mbox.length() - 1).replace("\n", "\r\n");
+        Matcher record = Pattern.compile("X-Mailrewind-Scan: .{40}(.{8})").matcher(relayed);
+        assertThat(record.find()).isTrue();
+        assertThat(relayed).doesNotContain("secret");
+        for (String content : List.of(
+                relayed,
+                relayed,
+                relayed + "more\r\n",
+                relayed.replace("Subject: Lunch", "Subject: Dinner"),
+                relayed.replace(" id ", " id 0"),
+                relayed.replace(record.group(1), "AAAAAAAA"))) {
+            CLUSTER.deliverRaw(user, content);
+        }
+        restartRspamd(0.5, RspamdInstance.KEY);
+
+        assertThat(runRescan().at("/rescan/selected").asInt())
+                .as("the retry is stored once")
+                .isEqualTo(5);
+        assertThat(rspamd.listScans())
+                .filteredOn(scan -> scan.contains("secret@"))
+                .hasSize(1);
+    }
+
+    @Test
+    void scannerWithAnotherKeyPausesTheRescan() throws Exception {
+        String user = CLUSTER.createMailbox();
+        restartRspamd(9, "another-key-of-sufficient-length");
+        sendEmail(List.of(user), Emails.build(user, "Newsletter"));
+        assertThat(fetchEmails(user, "Junk")).contains("Newsletter").doesNotContainIgnoringCase("X-Mailrewind");
+        CLUSTER.run("undo", "rewind", "--to", point);
+        CLUSTER.run("undo", "repair", "--rescan");
+        CLUSTER.createAdminClient().post(Resource.of("undo", "replay"), Json.createObject());
+        TestCluster.waitUntil(
+                "the rescan names the setting",
+                () -> CLUSTER.execute("undo", "status").stdout().contains("scanner.key_file"));
+
+        restartRspamd(0.5, RspamdInstance.KEY);
+
+        CLUSTER.run("undo", "status", "--wait");
+        assertThat(CLUSTER.run("undo", "commit").get("changes").asInt()).isEqualTo(1);
+    }
+
+    private void restartRspamd(double newsletterScore, String key) throws IOException {
+        rspamd.close();
+        rspamd = new RspamdInstance(directory.resolve("rspamd"), RSPAMD_PORT, MILTER_PORT, newsletterScore, key);
+    }
+
+    private JsonNode runRescan(String... scope) throws IOException {
+        return CLUSTER.run(Stream.concat(Stream.of("undo", "run", "--to", point, "--rescan", "--yes"), Stream.of(scope))
+                .toArray(String[]::new));
+    }
+
+    /** A {@link Transcript} sends each character as one byte. */
+    private static String encodeUtf8(String text) {
+        return new String(text.getBytes(UTF_8), ISO_8859_1);
+    }
+
+    private static List<String> listSymbols(String email) {
+        return Pattern.compile("\\t([A-Z_]+)\\(")
+                .matcher(email)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    private static String fetchEmails(String user, String folder) throws IOException {
+        try (Transcript imap = CLUSTER.openImap(user)) {
+            imap.runImap("EXAMINE " + folder);
+            return String.join("\n", imap.runImap("FETCH 1:* BODY.PEEK[]"));
+        }
+    }
+
+    private void sendEmail(List<String> recipients, String content) throws IOException {
+        sendEmail(REMOTE_CLIENT, Emails.SENDER, recipients, content);
+    }
+
+    private void sendEmail(String client, String sender, List<String> recipients, String content) throws IOException {
+        try (Transcript smtp = startTransaction(client, sender)) {
+            for (String recipient : recipients) {
+                assertThat(smtp.exchangeSmtp("RCPT TO:<" + recipient + ">")).startsWith("250");
+            }
+            smtp.exchangeSmtp("DATA");
+            assertThat(smtp.exchangeSmtp(content + ".")).startsWith("250");
+        }
+        recipientCount += recipients.size();
+        postfix.waitForDeliveries(recipientCount);
+    }
+
+    private static Transcript startTransaction(String client, String sender) throws IOException {
+        Transcript smtp = new Transcript(new InetSocketAddress(InetAddress.getLoopbackAddress(), POSTFIX_PORT));
+        smtp.readLine();
+        assertThat(smtp.exchangeSmtp("XCLIENT " + client)).startsWith("220");
+        smtp.exchangeSmtp("EHLO mail.example.org");
+        assertThat(smtp.exchangeSmtp("MAIL FROM:<" + sender + "> SMTPUTF8")).startsWith("250");
+        return smtp;
+    }
+}
