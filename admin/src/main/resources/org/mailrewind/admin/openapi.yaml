@@ -240,9 +240,11 @@ paths:
       responses: {"200": {description: OK, content: {message/rfc822: {}}}}
   /api/v1/aliases/{alias}:
     put:
-      summary: Deliver an address to a mailbox
+      summary: Deliver an address to a mailbox. An address with * gets 400.
+      parameters:
+        - {name: replace, in: query, schema: {type: boolean, default: true}, description: "If false, an alias that has another mailbox gets 409"}
       requestBody: {content: {application/json: {schema: {required: [mailbox], properties: {mailbox: {type: string}}}}}}
-      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}}}}}}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}, mailbox: {type: string}, previous_mailbox: {type: [string, "null"]}}}}}}}
     delete:
       summary: Remove an alias. An unknown alias gets 404.
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {alias: {type: string}}}}}}}
@@ -273,6 +275,7 @@ paths:
                       mailbox: {type: [string, "null"]}
                       folder: {type: string}
                       received_before: {type: [string, "null"]}
+                      folder_exists: {type: boolean, description: False if none of the selected mailboxes has the folder}
                       messages_matched: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/operations:
@@ -392,7 +395,7 @@ paths:
       summary: Find deliveries and what happened to them, newest first
       parameters:
         - {name: message_id, in: query, schema: {type: string}}
-        - {name: sender, in: query, schema: {type: string}, description: The envelope sender or the From address}
+        - {name: sender, in: query, schema: {type: string}, description: "The envelope sender or the From address, or part of a name or domain"}
         - {name: recipient, in: query, schema: {type: string}, description: "Selects the mailbox that receives this address, which may be an alias or have a +tag"}
         - {name: since, in: query, schema: {type: string}, description: A time or a duration ago}
         - {name: until, in: query, schema: {type: string}}
@@ -510,7 +513,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/unchanged:
     get:
-      summary: The emails whose changed verdict causes no change, one page at a time. Any page may be empty.
+      summary: The emails whose changed verdict causes no change, and those that were not rescanned, one page at a time. Any page may be empty.
       parameters: [{$ref: "#/components/parameters/UndoId"}, {name: reason, in: query, schema: {$ref: "#/components/schemas/NoChangeReason"}}, {$ref: "#/components/parameters/Page"}]
       responses:
         "200":
@@ -535,6 +538,7 @@ paths:
                   changes: {type: array}
                   folders: {type: array}
                   unchanged: {$ref: "#/components/schemas/UnchangedEmails"}
+                  skipped: {const: true, description: Present if the undo skips this mailbox}
                   snapshot: {$ref: "#/components/schemas/Timeline"}
                   live: {$ref: "#/components/schemas/Timeline"}
                   repaired: {$ref: "#/components/schemas/Timeline"}
@@ -821,6 +825,7 @@ components:
         changes_total: {type: integer}
         compensations: {type: integer}
         folder_changes: {type: integer}
+        skipped_mailboxes: {type: array, items: {type: string}}
         oversized_mailboxes:
           type: array
           description: Skipped without a request, because their replay exceeds a limit of size or memory
@@ -842,7 +847,7 @@ components:
           type: array
           items: {allOf: [{$ref: "#/components/schemas/VerdictChange"}, {properties: {reason: {$ref: "#/components/schemas/NoChangeReason"}}}]}
         most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
-    NoChangeReason: {enum: [mailbox-deleted, header-too-large, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result]}
+    NoChangeReason: {enum: [mailbox-deleted, header-too-large, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result, not-rescanned]}
     UnchangedEmails:
       type: array
       items:
@@ -853,7 +858,8 @@ components:
           old_folder: {type: [string, "null"], description: Null for discard}
           new_folder: {type: [string, "null"]}
           reason: {$ref: "#/components/schemas/NoChangeReason"}
-          folders: {type: array, items: {type: string}, description: "Where the email is now or, after the commit, was at the cutover"}
+          detail: {type: [string, "null"], description: Why a rescan excluded the email}
+          folders: {type: array, items: {type: string}, description: "Where the email is now or, after the commit, was at the cutover. For not-rescanned, where its delivered messages are now."}
     Timeline:
       type: array
       items:

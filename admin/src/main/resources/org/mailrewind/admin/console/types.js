@@ -79,7 +79,10 @@
 
 /** @typedef {{reason: string, old_folder: string | null, new_folder: string | null}} UnchangedVerdict */
 
-/** @typedef {UnchangedVerdict & {mailbox: string, subject: string, folders: string[]}} UnchangedEmail */
+/**
+ * @typedef {UnchangedVerdict & {mailbox: string, subject: string, folders: string[],
+ *   detail: string | null}} UnchangedEmail
+ */
 
 /** @typedef {{deliveries: number, changed: number, verdict_changes: VerdictChange[]}} FilterTest */
 
@@ -100,7 +103,7 @@
 /**
  * @typedef {{mailbox: string, changes: (Change & {email_id: string, subject: string, compensation: boolean})[],
  *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[],
- *   unchanged: UnchangedEmail[]}} Inspection
+ *   unchanged: UnchangedEmail[], skipped?: true}} Inspection
  */
 
 /**
