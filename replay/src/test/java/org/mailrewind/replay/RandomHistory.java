@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.InMemoryMailbox;
@@ -332,5 +334,12 @@ final class RandomHistory {
                 repair.cancelledClients(),
                 repair.clientRange(),
                 repair.revertedUndos());
+    }
+
+    /** Returns one line for each committed repair and each record. */
+    String describeHistory() {
+        return Stream.concat(mailbox.committedRepairs.stream(), mailbox.history.stream())
+                .map(entry -> entry.toString().replaceAll("\\s+", " "))
+                .collect(Collectors.joining("\n"));
     }
 }

@@ -33,10 +33,12 @@ class ReplayPropertyTest {
 
     private static void checkHistories(Consumer<RandomHistory> check) {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT; seed++) {
+            RandomHistory history = new RandomHistory(seed);
             try {
-                check.accept(new RandomHistory(seed));
+                check.accept(history);
             } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("reproduce with -Dhistories=1 -DfirstSeed=" + seed + ": " + e.getMessage(), e);
+                throw new AssertionError(
+                        "reproduce with -Dhistories=1 -DfirstSeed=" + seed + ":\n" + history.describeHistory(), e);
             }
         }
     }

@@ -144,8 +144,8 @@ final class FamilyReplay {
     /** Takes over the protection that an earlier release gave, unless the present rules have replayed its cause. */
     private void readEarlierReleaseState(FamilyVerb verb, FamilyRecord part, Family after, ReplayContext context) {
         Spans spans = context.planner.getSpans();
-        hasRecordInEarlierReleaseSpan |=
-                spans.isInSpanOfEarlierRelease(verb.position()) && !(verb.verb().hasCutover() && part.images.isEmpty());
+        hasRecordInEarlierReleaseSpan |= spans.isInSpanOfEarlierRelease(verb.position(), _ -> true)
+                && !(verb.verb().hasCutover() && part.images.isEmpty());
         Guard adopted = verb.verb().hasAdoptGuards() ? after.getGuard() : null;
         for (int index = 0; index < part.ordinals.size() && live.getGuard() == null; index++) {
             adopted = LiveFamilies.convertPendingReturn(verb.verb().getMessages(part.ordinals.get(index)), context);

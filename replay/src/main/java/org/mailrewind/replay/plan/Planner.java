@@ -98,6 +98,7 @@ public final class Planner {
         boolean isAffected = oldPlan != null
                 && (!newVerdict.equals(oldVerdict) || differences.hasFolders())
                 && !haveSamePlacements(resolvePlacements(newVerdict, newPlan), resolvePlacements(oldVerdict, oldPlan));
+        isAffected |= !isRecorded && revisesEarlierRelease(outline.getPosition());
         ChangedDelivery change = selected != null
                         && newPlan.verdicts.wasSelectedBy(openUndo)
                         && (!isRecorded || newPlan.hasHadOtherFolders() || newPlan.verdicts.getFailure() != null)
@@ -110,7 +111,8 @@ public final class Planner {
     public void planVerb(RecordOutline outline) {
         long position = outline.getPosition();
         boolean isCancelled = newPlan.planVerb(outline);
-        if (oldPlan != null && oldPlan.planVerb(outline) != isCancelled) {
+        if (oldPlan != null
+                && (oldPlan.planVerb(outline) != isCancelled || (isCancelled && revisesEarlierRelease(position)))) {
             addDifferingVerb(outline);
         }
         if (outline.getAction() == Verb.ActionCase.RENAME_FOLDER) {
@@ -118,8 +120,7 @@ public final class Planner {
         } else if (outline.getAction() == Verb.ActionCase.CUTOVER) {
             Cutover cutover = outline.parseRecord().getVerb().getCutover();
             hasCutoverWhileDeleted |= cutover.getDiff().getDeleted();
-            if (oldPlan != null
-                    && oldPlan.repairs.isReverted(cutover.getUndo()) != newPlan.repairs.isReverted(cutover.getUndo())) {
+            if (isInOnlyOnePlan(cutover.getUndo())) {
                 outline.visitEmailIds(emailId -> differences.addEmail(emailId, position));
             }
         }
@@ -171,6 +172,18 @@ public final class Planner {
                         * ((long) verdictsByPosition.size()
                                 + differences.getEmailCount()
                                 + 2L * newPlan.getDiscardCandidateIds().size());
+    }
+
+    private boolean isInOnlyOnePlan(long undo) {
+        return getOldPlan().repairs.isReverted(undo) != newPlan.repairs.isReverted(undo);
+    }
+
+    /**
+     * Returns whether the open repair reverts or revives an earlier release's undo whose span has {@code position}. Whatever
+     * another repair changes there is affected, so that repeating such an undo and reverting it gives the present rules' result.
+     */
+    private boolean revisesEarlierRelease(long position) {
+        return spans.isInSpanOfEarlierRelease(position, this::isInOnlyOnePlan);
     }
 
     private void addDifferingVerb(RecordOutline outline) {

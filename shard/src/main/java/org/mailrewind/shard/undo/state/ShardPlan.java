@@ -105,7 +105,9 @@ public final class ShardPlan {
     /** Returns whether the repair of {@code undo} would get the delivery's recorded verdict from its recorded filter version. */
     public boolean trustsRecordedVerdict(ShardReader reader, long undo, DeliveryOutline delivery) {
         // A repeat was filtered with its own trace headers, which its record may lack.
-        return usesShortcuts && getRulesVersion(undo).isAtLeast(RulesVersion.V3) && delivery.getPosition() > lastUntrustedPosition
+        return usesShortcuts
+                && getRulesVersion(undo).isAtLeast(RulesVersion.V3)
+                && delivery.getPosition() > lastUntrustedPosition
                 && !delivery.isRepeat()
                 && (getDecodingVersion(undo) == getRecordedDecodingVersion(delivery)
                         || !mayReadSpamScore(reader, delivery.getFilterVersion()));
@@ -154,11 +156,11 @@ public final class ShardPlan {
 
     /** Returns the version with which the repair of {@code undo} runs filters. It never changes, so neither do its verdicts. */
     public DecodingVersion getDecodingVersion(long undo) {
-return switch (getRulesVersion(undo)) {
-case V1, V2 -> DecodingVersion.RELEASE_0_2;
-case V3 -> DecodingVersion.RELEASE_0_3;
-case V4 -> DecodingVersion.RELEASE_0_4;
-};
+        return switch (getRulesVersion(undo)) {
+            case V1, V2 -> DecodingVersion.RELEASE_0_2;
+            case V3 -> DecodingVersion.RELEASE_0_3;
+            case V4 -> DecodingVersion.RELEASE_0_4;
+        };
     }
 
     /** Returns the version with which a repair runs a delivery's recorded filter again. */

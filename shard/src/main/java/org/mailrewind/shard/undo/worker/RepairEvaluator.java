@@ -72,7 +72,7 @@ final class RepairEvaluator {
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
         ReplayFilter filter = plan.getFilter(undo);
         DecodingVersion version = plan.getDecodingVersion(undo);
-Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
+        Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
                         && hasAllFolders(delivery.getVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
