@@ -19,8 +19,8 @@ import { button, createRegion, details, div, summary as disclosureTitle } from "
 import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
-import { CHANGE_COLUMNS, renderInspection } from "./preview-mailbox.js";
-import { renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
+import { CHANGE_COLUMNS, renderInspection, renderSkippedMailbox } from "./preview-mailbox.js";
+import { renderNotRescanned, renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
 import { renderVerdictChanges } from "./verdicts.js";
@@ -54,11 +54,15 @@ function renderMailboxes(undo, report, parameters) {
   function inspectMailbox(mailbox) {
     addressInput.value = mailbox;
     void inspection.load(async () => {
+      // The inspection of a skipped mailbox can fail as its replay did.
+      if (undo.skipped_mailboxes.includes(mailbox.toLowerCase())) {
+        return renderSkippedMailbox(mailbox);
+      }
       /** @type {Inspection} */
       const result = await getJson("/undo/inspect", { id: undo.id, mailbox });
       return div(
         "stack",
-        renderInspection(result),
+        renderInspection(result, report.most_changed.find(({ address }) => address === result.mailbox)?.changes),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
         undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(mailbox),
       );
@@ -83,7 +87,7 @@ function renderMailboxes(undo, report, parameters) {
         ? renderEmptyState("None", "No mailbox changes.")
         : renderTable(report.most_changed, [
             ["Mailbox", ({ address }) => button({ class: "link", onclick: () => selectMailbox(address) }, address)],
-            ["Changes", ({ changes }) => formatCount(changes), "number"],
+            [undo.state === "committed" ? "Changes" : "At replay", ({ changes }) => formatCount(changes), "number"],
           ]),
     ),
     renderCard(
@@ -120,7 +124,10 @@ async function renderReport(undo, parameters) {
         "Totals by change and reason",
         null,
         report.totals.length === 0
-          ? renderEmptyState("No message changes", "The repaired timeline equals the present one.")
+          ? renderEmptyState(
+              "No message changes",
+              "In the replayed mailboxes, the repaired timeline equals the present one.",
+            )
           : renderTable(
               report.totals.toSorted((left, right) => right.count - left.count),
               [
@@ -132,6 +139,7 @@ async function renderReport(undo, parameters) {
       ),
     ),
     report.unchanged_totals.length > 0 && renderUnchangedTotals(undo.id, report.unchanged_totals),
+    undo.rescan !== null && undo.rescan.unknown_client > 0 && renderNotRescanned(undo.id, undo.rescan.unknown_client),
     renderMailboxes(undo, report, parameters),
   ];
 }

@@ -26,12 +26,15 @@ import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.Importer;
+import org.mailrewind.cli.migration.Importer.ExportedUids;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
 import org.mailrewind.cli.migration.MboxReader;
+import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.security.PasswdFile;
 import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.server.config.ByteSize;
@@ -221,7 +224,7 @@ final class MailboxCommands extends BaseCommand {
     @Command(name = "delete", description = "Delete a mailbox. An undo can restore it within the retention window.")
     int deleteMailbox(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
             throws IOException, InterruptedException {
-        return finishOperation(getClient().delete(Resource.of("mailboxes", address)));
+        return printOperation(waitForOperation(getClient().delete(Resource.of("mailboxes", address))));
     }
 
     @Command(
@@ -252,13 +255,33 @@ final class MailboxCommands extends BaseCommand {
         getClient().waitForUpgrade("purge");
         if (dryRun) {
             printResult(
-                    getClient().post(Resource.of("purges"), body.put("dry_run", true)),
+                    previewPurge(body),
                     result -> "The purge would remove "
                             + formatCount(result.path("messages_matched").asLong(), "message")
                             + ". Nothing was changed.");
             return ExitCode.OK;
         }
-        return finishOperation(getClient().post(Resource.of("purges"), body));
+        JsonNode operation = waitForOperation(getClient().post(Resource.of("purges"), body));
+        int exitCode = printOperation(operation);
+        if (exitCode == ExitCode.OK
+                && operation.path("messages_removed").asLong() == 0
+                && !FolderNames.isPermanent(folder)) {
+            previewPurge(body);
+        }
+        return exitCode;
+    }
+
+    /** Returns the result of a dry run, and warns if its folder's name matches nothing. */
+    private JsonNode previewPurge(ObjectNode body) throws IOException, InterruptedException {
+        JsonNode preview = getClient().post(Resource.of("purges"), body.put("dry_run", true));
+        if (!preview.path("folder_exists").asBoolean(true)) {
+            getErrorOutput()
+                    .println("mailrewind: warning: "
+                            + (preview.hasNonNull("mailbox") ? "the mailbox has no" : "no mailbox has a")
+                            + " folder named " + formatValue(preview.path("folder"))
+                            + "; `mailbox show` lists a mailbox's folders");
+        }
+        return preview;
     }
 
     @Command(
@@ -270,7 +293,8 @@ final class MailboxCommands extends BaseCommand {
             @Option(
                             names = "--maildir",
                             paramLabel = "DIRECTORY",
-                            description = "A Maildir with its subfolders. Dovecot's UIDs and keywords are kept.")
+                            description =
+                                    "A Maildir with its subfolders, or one of its folders. Dovecot's UIDs and keywords are kept.")
                     @Nullable
                     Path maildir,
             @Option(
@@ -280,24 +304,45 @@ final class MailboxCommands extends BaseCommand {
                                     "An mbox file. Its dates without a zone are in the zone of $TZ or of this machine.")
                     @Nullable
                     Path mbox,
-            @Option(names = "--folder", paramLabel = "NAME", description = "The destination of --mbox. Default: INBOX.")
+            @Option(
+                            names = "--folder",
+                            paramLabel = "NAME",
+                            description =
+                                    "The destination of the mbox file or the top Maildir folder. Default: INBOX, or that folder's own name.")
                     @Nullable
-                    String folder)
+                    String folder,
+            @Option(
+                            names = "--keep-uids",
+                            description =
+                                    "Keep the UIDs of an export, so that clients download nothing again. Safe only for the mailbox's first restore since that export.")
+                    boolean keepsUids,
+            @Option(
+                            names = "--mail-only",
+                            description =
+                                    "Do not list the Maildir's filter scripts and ACLs, which are never imported.")
+                    boolean isMailOnly)
             throws IOException, InterruptedException {
         List<SourceFolder> folders;
-        if (maildir != null && mbox == null && folder == null) {
-            folders = MaildirReader.readFolders(maildir);
+        if (maildir != null && mbox == null) {
+            folders = folder == null ? MaildirReader.readFolders(maildir) : MaildirReader.readFolders(maildir, folder);
         } else if (mbox != null && maildir == null) {
             folders = List.of(MboxReader.readFolder(
                     requireFile(mbox), Objects.requireNonNullElse(folder, "INBOX"), ZoneId.systemDefault()));
         } else {
-            throw createUsageError("give either --maildir DIRECTORY, or --mbox FILE with an optional --folder");
+            throw createUsageError("give either --maildir DIRECTORY or --mbox FILE");
         }
+        Map<Path, String> omittedSettings =
+                maildir == null || isMailOnly ? Map.of() : SettingFiles.describeFiles(maildir);
         getClient().waitForUpgrade("import");
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
-            result = new Importer(getClient(), address, progress).importFolders(folders);
+            result = new Importer(getClient(), address, keepsUids ? ExportedUids.KEEP : ExportedUids.RENEW, progress)
+                    .importFolders(folders);
         }
+        omittedSettings.forEach((file, effect) -> result.withArrayProperty("failures")
+                .addObject()
+                .put("source", file.toString())
+                .put("error", effect + "; --mail-only accepts that"));
         printResult(
                 result,
                 _ -> formatFields(result, "folders", "imported", "existing", "warnings")
@@ -339,12 +384,16 @@ final class MailboxCommands extends BaseCommand {
         return ExitCode.SOFTWARE;
     }
 
-    private int finishOperation(JsonNode started) throws IOException, InterruptedException {
+    private JsonNode waitForOperation(JsonNode started) throws IOException, InterruptedException {
         String id = started.path("operation_id").asText();
         JsonNode operation = started;
         while (operation.path("running").asBoolean()) {
             operation = getClient().get(Resource.of("operations", id).with("wait_ms", POLL_WAIT_MS));
         }
+        return operation;
+    }
+
+    private int printOperation(JsonNode operation) {
         if (operation.hasNonNull("error")) {
             printResult(operation, result -> formatFields(result, "operation_id", "kind"));
             getErrorOutput().println("mailrewind: " + formatValue(operation.path("error")));
@@ -354,7 +403,7 @@ final class MailboxCommands extends BaseCommand {
                 operation,
                 result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
                         + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point"))
-                        + " --cancel-operation " + id);
+                        + " --cancel-operation " + formatValue(result.path("operation_id")));
         return ExitCode.OK;
     }
 }

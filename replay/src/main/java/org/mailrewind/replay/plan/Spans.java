@@ -2,6 +2,7 @@ package org.mailrewind.replay.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -11,7 +12,7 @@ import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
 
 /** The undos that have cut one mailbox over within the replayed history, and their spans. */
 public final class Spans {
-    private record Span(long firstPosition, long cutoverPosition, boolean isOfEarlierRelease) {
+    private record Span(long undo, long firstPosition, long cutoverPosition, boolean isOfEarlierRelease) {
         boolean contains(long position) {
             return firstPosition <= position && position <= cutoverPosition;
         }
@@ -39,7 +40,7 @@ public final class Spans {
                             cutover.getDiff().getRulesVersion())
                     .isAtLeast(RulesVersion.V4);
             repairs.add(new BoundedRepair(repair, entry.getPosition()));
-            spans.add(new Span(plan.findSpanStart(repair) + 1, entry.getPosition(), isOfEarlierRelease));
+            spans.add(new Span(repair.undo(), plan.findSpanStart(repair) + 1, entry.getPosition(), isOfEarlierRelease));
             if (!isOfEarlierRelease) {
                 firstCurrentCutoverPosition = Math.min(firstCurrentCutoverPosition, entry.getPosition());
             }
@@ -60,9 +61,15 @@ public final class Spans {
         return start;
     }
 
-    public boolean isInSpanOfEarlierRelease(long position) {
-        return !spans.isEmpty()
-                && spans.stream().anyMatch(span -> span.isOfEarlierRelease() && span.contains(position));
+    /** Returns whether {@code position} is in the span of an earlier release's undo that satisfies {@code isSelected}. */
+    public boolean isInSpanOfEarlierRelease(long position, LongPredicate isSelected) {
+        for (int index = 0; index < spans.size(); index++) {
+            Span span = spans.get(index);
+            if (span.isOfEarlierRelease() && span.contains(position) && isSelected.test(span.undo())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean hasSpanOfEarlierRelease() {
