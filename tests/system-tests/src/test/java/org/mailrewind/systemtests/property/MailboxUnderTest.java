@@ -121,7 +121,7 @@ final class MailboxUnderTest {
     /** Returns the undo whose follow-up notice lists the message's returns. */
     long readGuardUndo(MessageKey key) {
         try (ShardView view = shard.openView()) {
-            return view.findMailbox(id).findMessage(MessageId.of(key.position(), key.ordinal())).guard().undo();
+            return view.findMailbox(id).getMessages().find(MessageId.of(key.position(), key.ordinal())).guard().undo();
         }
     }
 
