@@ -95,8 +95,14 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"INBOX, Archive, INBOX", "Archive, Archive, INBOX", "Archive, Work, Archive", "Work, Work, Archive"})
-    void rescuedMessageDoesNotJoinASecondOneOfItsEmail(String destination, String firstTarget, String secondTarget) {
+    @CsvSource({
+        "INBOX, Archive, INBOX, Archive INBOX",
+        "Archive, Archive, INBOX, Archive",
+        "Archive, Work, Archive, Archive",
+        "Work, Work, Archive, Work Archive"
+    })
+    void rescuedMessageDoesNotJoinASecondOneOfItsEmail(
+            String destination, String firstTarget, String secondTarget, String expectedFolders) {
         MessageId moved = mailbox.deliver("Junk");
         mailbox.log(moveTo(destination), moved);
         MessageId copied = mailbox.deliver("Junk");
@@ -105,14 +111,14 @@ class RuleDetailsTest extends ReplayScenario {
 
         repairFilter(firstTarget, secondTarget);
 
-        assertMessages(firstTarget, secondTarget, firstTarget, secondTarget);
+        assertMessages((expectedFolders + " " + expectedFolders).split(" ", -1));
     }
 
     @Test
-    void spareMessageDoesNotTakeItsFlagsToInbox() {
+    void movedMessageDoesNotGetTheFlagsOfTheSideCopyThatItReplaces() {
         mailbox.log(moveTo("Archive"), mailbox.deliver("Junk"));
         repairFilter("Archive \\Seen", "INBOX");
-        assertMessages("Archive", "INBOX");
+        assertMessages("Archive");
     }
 
     @Test
@@ -131,8 +137,8 @@ class RuleDetailsTest extends ReplayScenario {
         mailbox.log(copyTo(trash), copied);
         deleteMessage(copied);
 
-        assertRecords(repairFilter("INBOX"), "moved delete-overridden (c)", "restored delete-overridden (c)");
-        assertMessages("INBOX", "INBOX", trash);
+        assertRecords(repairFilter("INBOX"), "moved delete-overridden (c)", "moved delete-overridden (c)");
+        assertMessages("INBOX", "INBOX");
     }
 
     @ParameterizedTest
@@ -160,13 +166,13 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
-    void secondMessageOfAnEarlierRepairStaysInItsFolderOnceShown() {
+    void secondMessageOfAnEarlierRepairIsRemovedIfOnlyListed() {
         MessageId id = mailbox.deliver("Junk");
         repairFilter("INBOX", "Archive");
         mailbox.log(fetchMetadata(), MessageId.of(id.getPosition(), 1));
 
-        assertRecords(repairFilter("INBOX"));
-        assertMessages("INBOX", "Archive");
+        assertRecords(repairFilter("INBOX"), "removed filter (c)");
+        assertMessages("INBOX");
     }
 
     @ParameterizedTest
@@ -216,15 +222,13 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
-    void mailThatWasOpenedAfterItWasMarkedReadReturnsRead() {
+    void mailThatWasFetchedAfterItWasMarkedReadReturnsUnread() {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(addFlags("\\Seen"), id);
         mailbox.log(fetchBody(), id);
         deleteMessage(id);
-
         repairFilter("INBOX");
-
-        assertMessages("INBOX \\Seen");
+        assertMessages("INBOX");
     }
 
     @ParameterizedTest
@@ -273,26 +277,25 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
-    void copyOfAVersion2RepairIsAFallbackAfterAnotherVersion2Cutover() {
+    void emailOfAVersion2RepairSurvivesTheDeletionOfOneMessage() {
         MessageId id = mailbox.deliver("Junk");
         mailbox.runEarlierUndo(RulesVersion.V2, mailbox.createFilterRepair(start, "INBOX", "Archive"), true);
         mailbox.runEarlierUndo(RulesVersion.V2, Repair.createEmpty(2, start), false);
         deleteMessage(id);
 
         repairFilter("INBOX");
-
-        assertMessages("Archive");
+        assertMessages("INBOX");
     }
 
     @Test
-    void spareMessageOutlastsAnUnrelatedCutover() {
+    void movedMessageReplacesASideCopyAfterAnUnrelatedCutover() {
         MessageId id = mailbox.deliver("Junk");
         mailbox.runUndo(Repair.createEmpty(mailbox.getNextUndo(), start));
         mailbox.log(moveTo("Archive"), id);
 
         repairFilter("Archive", "INBOX");
 
-        assertMessages("Archive", "INBOX");
+        assertMessages("Archive");
     }
 
     @Test
@@ -340,14 +343,14 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
-    void appliesAForwardedDeletionAfterAForwardedReading() {
+    void returnsAfterAForwardedDeletionDespiteAForwardedSeenFlag() {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(fetchBody(), id);
         repairFilter("INBOX");
         mailbox.logForwarded(addFlags("\\Seen"), id, "Junk");
         mailbox.timeMs += 2000;
         mailbox.logForwarded(moveTo("Trash"), id, "Junk");
-        assertMessages("Trash \\Seen");
+        assertMessages("INBOX");
     }
 
     @Test
@@ -355,13 +358,16 @@ class RuleDetailsTest extends ReplayScenario {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(fetchMetadata(), id);
         repairFilter("Trash");
-        mailbox.logForwarded(addFlags("\\Deleted"), id, "Junk");
+        mailbox.log(addFlags("\\Deleted")
+                .addMessages(mailbox.nameMessage(id).toBuilder()
+                        .setObservedFolder("Junk")
+                        .setForwarded(true)));
         mailbox.logForwarded(expunge(), id, "Junk");
         assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
     }
 
     @Test
-    void keepsTheRepairedSpellingOfAKeywordWithoutReportingIt() {
+    void ignoresARepairedSpellingOfAKeyword() {
         MessageId id = mailbox.deliver("INBOX $Later");
         assertRecords(mailbox.computeDiff(mailbox.createFilterRepair(start, "INBOX $later")));
         HistoryRecord marking = mailbox.log(addFlags("\\Seen"), id);
@@ -376,7 +382,7 @@ class RuleDetailsTest extends ReplayScenario {
                 cancel.cancelledClients(),
                 cancel.clientRange(),
                 Set.of()));
-        assertMessages("INBOX $later");
+        assertMessages("INBOX $Later");
     }
 
     @Test

@@ -67,8 +67,8 @@ class WorkedExamplesTest extends ReplayScenario {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(copyTo("Trash"), id);
         deleteMessage(id);
-        assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
-        assertMessages("INBOX", "Trash");
+        assertRecords(repairFilter("INBOX"), "moved delete-overridden (c)");
+        assertMessages("INBOX");
     }
 
     @Test

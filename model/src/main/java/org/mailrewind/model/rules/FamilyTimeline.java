@@ -36,6 +36,10 @@ public final class FamilyTimeline {
         return family;
     }
 
+    public boolean hasSavedImages() {
+        return savedImages != null;
+    }
+
     /** Visits every message that the timeline holds, including removed ones that can come back. */
     public void visitRetainedMessages(Consumer<Message> visitor) {
         family.listMessages().forEach(visitor);

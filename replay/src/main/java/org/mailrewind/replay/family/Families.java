@@ -86,6 +86,9 @@ public final class Families {
 
     /** Replays the families that the records after {@code previousPosition} have affected or enlarged. */
     public void finishPass(long previousPosition, long lastPosition, ReplaySource source) {
+        if (planner.getNewPlan().getFolders().hasChangedAfter(previousPosition)) {
+            table.discardCachedResults();
+        }
         Differences differences = planner.getDifferences();
         folderUsers.addAffectedEmails(differences.computeFolderStarts(), previousPosition, source);
         coveredFolderUsers.addAffectedEmails(differences.computeCoveredFolderStarts(), previousPosition, source);

@@ -107,8 +107,15 @@ final class FamilyReplay {
         Family repaired = timeline.computeCutoverResult(live, cutover);
         FamilyResult result =
                 new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
-        cachedResult = Math.max(getMessageCount(), repaired.getMessageCount()) > 1 ? result : null;
+        cachedResult = getMessageCount() > 1 || timeline.hasSavedImages() ? result : null;
         return result;
+    }
+
+    /** Returns whether there was a cached result. */
+    boolean discardCachedResult() {
+        boolean wasCached = cachedResult != null;
+        cachedResult = null;
+        return wasCached;
     }
 
     /** Returns false if the rules of an earlier release may have shaped the live family. */

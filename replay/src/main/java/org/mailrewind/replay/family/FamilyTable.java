@@ -100,6 +100,15 @@ final class FamilyTable {
         parts.clear();
     }
 
+    /** Must follow a change of the plan's folders, which rule 11 reads at the cutover. */
+    void discardCachedResults() {
+        for (FamilyReplay family : listFamilies()) {
+            if (family.discardCachedResult()) {
+                markTouched(family);
+            }
+        }
+    }
+
     /** Returns the email that the record creates on any timeline, or zero. */
     static long findCreatedEmailId(HistoryRecord record) {
         Verb verb = record.getVerb();

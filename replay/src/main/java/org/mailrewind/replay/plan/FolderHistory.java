@@ -17,6 +17,7 @@ public final class FolderHistory {
     private final Map<String, LongArrayList> changePositionsByName = new HashMap<>(0);
 
     private final Consumer<String> changeListener;
+    private long lastChangePosition;
 
     FolderHistory(Set<String> initialNames, Consumer<String> changeListener) {
         this.names = new HashSet<>(initialNames);
@@ -26,6 +27,10 @@ public final class FolderHistory {
     /** Returns the folders after the last planned record. */
     public Set<String> getNames() {
         return Collections.unmodifiableSet(names);
+    }
+
+    public boolean hasChangedAfter(long position) {
+        return lastChangePosition > position;
     }
 
     boolean hasFolder(String name) {
@@ -51,6 +56,7 @@ public final class FolderHistory {
             changePositionsByName
                     .computeIfAbsent(name, _ -> new LongArrayList(1))
                     .add(position);
+            lastChangePosition = position;
             changeListener.accept(name);
         }
     }

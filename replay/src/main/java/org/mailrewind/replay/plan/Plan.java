@@ -130,6 +130,11 @@ public final class Plan {
         hasHadOtherFolders |= folders.hasFolder(name) != existsLive;
     }
 
+    /** Announces planned emails that a Cutover has marked as discarded live. */
+    void addDiscardCandidates(List<Long> emailIds) {
+        discardCandidateIds.addAll(emailIds);
+    }
+
     boolean hasHadOtherFolders() {
         return hasHadOtherFolders;
     }

@@ -97,7 +97,7 @@ public final class Planner {
         }
         boolean isAffected = oldPlan != null
                 && (!newVerdict.equals(oldVerdict) || differences.hasFolders())
-                && !haveSamePlacements(resolvePlacements(newVerdict, newPlan), resolvePlacements(oldVerdict, oldPlan));
+                && !createSameMessages(resolvePlacements(newVerdict, newPlan), resolvePlacements(oldVerdict, oldPlan));
         isAffected |= !isRecorded && revisesEarlierRelease(outline.getPosition());
         ChangedDelivery change = selected != null
                         && newPlan.verdicts.wasSelectedBy(openUndo)
@@ -120,6 +120,7 @@ public final class Planner {
         } else if (outline.getAction() == Verb.ActionCase.CUTOVER) {
             Cutover cutover = outline.parseRecord().getVerb().getCutover();
             hasCutoverWhileDeleted |= cutover.getDiff().getDeleted();
+            newPlan.addDiscardCandidates(cutover.getDiff().getDiscardedEmailsList());
             if (isInOnlyOnePlan(cutover.getUndo())) {
                 outline.visitEmailIds(emailId -> differences.addEmail(emailId, position));
             }
@@ -240,6 +241,15 @@ public final class Planner {
 
     private static List<Placement> resolvePlacements(Verdict verdict, Plan plan) {
         return Deliveries.resolvePlacements(verdict, plan.getFolders()::hasFolder);
+    }
+
+    /** The order of the placements can decide their ordinals. */
+    private static boolean createSameMessages(List<Placement> first, List<Placement> second) {
+        return haveSamePlacements(first, second)
+                && IntStream.range(0, first.size())
+                        .allMatch(index -> first.get(index)
+                                .folder()
+                                .equals(second.get(index).folder()));
     }
 
     private static boolean haveSamePlacements(List<Placement> first, List<Placement> second) {
