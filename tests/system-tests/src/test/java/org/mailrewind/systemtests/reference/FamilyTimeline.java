@@ -18,8 +18,12 @@ final class FamilyTimeline {
     static final String DELETE_OVERRIDDEN = "delete-overridden";
     static final String FOLDER_DELETED = "folder-deleted";
 
-    /** The last time that a rule gave a message a reason for its change record. */
-    record Event(long position, String reason) {}
+    /**
+     * The last time that a rule gave a message a reason for its change record.
+     *
+     * @param mayPrecedeStart both timelines have been equal since, so the server's replay may start later
+     */
+    record Event(long position, String reason, boolean mayPrecedeStart) {}
 
     final SortedMap<MessageKey, Placement> messages;
     final Map<MessageKey, Placement> savedImages = new TreeMap<>();
@@ -68,7 +72,7 @@ final class FamilyTimeline {
     }
 
     void recordEvent(MessageKey key, String reason) {
-        events.put(key, new Event(position, reason));
+        events.put(key, new Event(position, reason, false));
     }
 
     void putMessage(MessageKey key, Placement message, String reason) {

@@ -35,7 +35,6 @@ public record Outcome(Map<MessageKey, Change> changes, List<String> folderChange
         return !changes.isEmpty() || !folderChanges.isEmpty();
     }
 
-    /** The server sees no event before its family's start, which can follow an earlier cutover. */
     private static List<String> listReasons(MessageKey key, long emailId, FamilyTimeline.@Nullable Event event, Repair repair, History history) {
         List<Entry> cancelled = history.getEntries().stream().filter(repair::cancelsVerb).toList();
         long firstEventPosition = Collections.min(List.of(
@@ -45,7 +44,7 @@ public record Outcome(Map<MessageKey, Change> changes, List<String> folderChange
         List<String> reasons = new ArrayList<>();
         if (event != null && event.position() >= firstEventPosition) {
             reasons.add(event.reason());
-            if (event.position() > findLastPosition(history.getEntries(), entry -> entry.verb() instanceof Verb.Cutover)) { return reasons; }
+            if (!event.mayPrecedeStart()) { return reasons; }
         }
         boolean isCancelled = repair.filter() == null || cancelled.stream().anyMatch(entry -> entry.namesOrCreatesMessage(key));
         if (!isCancelled) { reasons.add("filter"); }
