@@ -31,8 +31,6 @@ final class Forwards {
         allForwards.put(retiredUid, forward);
     }
 
-    
-
     void recordCutover(long undo) {
         lastUndo = undo;
     }

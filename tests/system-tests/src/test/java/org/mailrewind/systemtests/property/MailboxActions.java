@@ -150,10 +150,12 @@ final class MailboxActions {
             }
         });
         var verb = new Verb.Append(folder, Placement.normalizeFlags(flags));
-        boolean hasSource =
-                sources.size() == 1 && model.isBodyShown(sources.getFirst().key());
+        boolean hasSource = sources.size() == 1
+                && (model.isBodyShown(sources.getFirst().key())
+                        || !mailbox.shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3));
         mailbox.call(request);
-        mailbox.compareAfter(() -> emailsById.put(model.appendEmail(client, verb, email, hasSource ? sources : List.of()), email));
+        mailbox.compareAfter(
+                () -> emailsById.put(model.appendEmail(client, verb, email, hasSource ? sources : List.of()), email));
     }
 
     void fetchMessages(UidSelection selection, boolean includeBody) {
@@ -450,7 +452,12 @@ final class MailboxActions {
                             message.named().key().equals(key) && message.named().isForwarded())
                     .mapToLong(Resolved::forwardingUndo)
                     .findFirst()
-                    .orElseGet(() -> mailbox.readGuardUndo(key)); Placement previous = mailbox.getObservation().contents().messages().get(key); if (!previous.folder().equals(model.findMessage(key).folder()) && entry.messages().stream().noneMatch(named -> named.key().equals(key) && named.isForwarded())) { mailbox.forwards.remove(key); }
+                    .orElseGet(() -> mailbox.readGuardUndo(key));
+            Placement previous = mailbox.getObservation().contents().messages().get(key);
+            if (!previous.folder().equals(model.findMessage(key).folder())
+                    && entry.messages().stream().noneMatch(named -> named.key().equals(key) && named.isForwarded())) {
+                mailbox.forwards.remove(key);
+            }
             Placement kept = model.findMessage(key);
             Placement requested =
                     entry.verb() instanceof Verb.Move(String destination) && !destination.equals(kept.folder())

@@ -1,6 +1,5 @@
 package org.mailrewind.systemtests.property;
 
-import org.mailrewind.systemtests.reference.MessageKey;
 import static org.mailrewind.systemtests.property.Checker.ACKNOWLEDGED_VERB_SURVIVES;
 import static org.mailrewind.systemtests.property.Checker.HISTORY_KEEPS_ORDER;
 import static org.mailrewind.systemtests.property.Checker.RESPONSE_EQUALS_MODEL;
@@ -24,6 +23,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.reference.Verb;
@@ -121,7 +121,11 @@ final class MailboxUnderTest {
     /** Returns the undo whose follow-up notice lists the message's returns. */
     long readGuardUndo(MessageKey key) {
         try (ShardView view = shard.openView()) {
-            return view.findMailbox(id).getMessages().find(MessageId.of(key.position(), key.ordinal())).guard().undo();
+            return view.findMailbox(id)
+                    .getMessages()
+                    .find(MessageId.of(key.position(), key.ordinal()))
+                    .guard()
+                    .undo();
         }
     }
 

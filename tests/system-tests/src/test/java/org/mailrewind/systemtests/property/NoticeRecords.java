@@ -1,10 +1,5 @@
 package org.mailrewind.systemtests.property;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.TreeMap;
-import org.mailrewind.systemtests.reference.MessageKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
@@ -13,12 +8,16 @@ import jakarta.mail.internet.MimeBodyPart;
 import jakarta.mail.internet.MimeMultipart;
 import jakarta.mail.util.ByteArrayDataSource;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.Outcome;
 import org.mailrewind.systemtests.reference.Placement;
 
@@ -55,13 +54,18 @@ record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges
         List<Change> unmatched = new ArrayList<>(changes);
         Map<MessageKey, Change> expected = new TreeMap<>(outcome.changes());
         List<MessageKey> missingKeys = new ArrayList<>(expected.keySet());
-        missingKeys.sort(Comparator.comparing(key -> outcome.alternatives().get(key).size()));
+        missingKeys.sort(
+                Comparator.comparing(key -> outcome.alternatives().get(key).size()));
         missingKeys.removeIf(key -> unmatched.remove(expected.get(key)));
         for (MessageKey key : missingKeys) {
-            unmatched.stream().filter(outcome.alternatives().get(key)::contains).findFirst().ifPresent(change -> expected.put(key, change));
+            unmatched.stream()
+                    .filter(outcome.alternatives().get(key)::contains)
+                    .findFirst()
+                    .ifPresent(change -> expected.put(key, change));
             unmatched.remove(expected.get(key));
         }
-        Checker.RECORDS_EQUAL_MODEL.checkEqual(this, of(expectedUndo, expected.values(), outcome.folderChanges()), subject);
+        Checker.RECORDS_EQUAL_MODEL.checkEqual(
+                this, of(expectedUndo, expected.values(), outcome.folderChanges()), subject);
     }
 
     /** Keeps only what two observations of a mailbox can confirm. */

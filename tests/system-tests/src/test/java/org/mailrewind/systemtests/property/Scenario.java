@@ -70,7 +70,8 @@ final class Scenario {
             try {
                 scenario.runHistories();
             } catch (AssertionError | RuntimeException e) {
-                e.addSuppressed(new AssertionError("seed " + seed + ", " + level + ", " + options + ", " + scenario.repairs));
+                e.addSuppressed(
+                        new AssertionError("seed " + seed + ", " + level + ", " + options + ", " + scenario.repairs));
                 throw e;
             }
         }

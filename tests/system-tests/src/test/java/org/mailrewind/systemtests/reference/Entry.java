@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client the IP address, for a client verb only
  * @param operationId nonzero for an operator's verb
- * @param skipped the messages on which a forwarded {@code \Deleted} had no effect
+ * @param skipped the messages on which a forwarded {@code \Deleted} had no effect, or the unshown source that a release
+ *     before 0.3.0 gave an {@code Append}
  */
 public record Entry(
         long position,

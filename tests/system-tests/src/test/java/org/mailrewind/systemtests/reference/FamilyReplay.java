@@ -53,7 +53,10 @@ final class FamilyReplay {
         countMessages(timeline.getState())
                 .forEach((key, count) -> newLimits.merge(key, Math.min(count, limits.getOrDefault(key, 0)), Math::max));
         limits = newLimits;
-        live = after; if (timeline.getState().equals(live)) { timeline.events.replaceAll((_, event) -> new FamilyTimeline.Event(event.position(), event.reason(), true)); }
+        live = after;
+        if (timeline.getState().equals(live)) {
+            timeline.events.replaceAll((_, event) -> new FamilyTimeline.Event(event.position(), event.reason(), true));
+        }
     }
 
     /** Applies the new cutover. */

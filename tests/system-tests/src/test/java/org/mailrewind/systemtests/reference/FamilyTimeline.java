@@ -68,6 +68,8 @@ final class FamilyTimeline {
     List<Named> listNamedMessages(Entry entry) {
         return entry.messages().stream()
                 .filter(named -> includesEmail(named.emailId()))
+                .filter(named ->
+                        !(entry.verb() instanceof Verb.Append && entry.skipped().contains(named.key())))
                 .toList();
     }
 

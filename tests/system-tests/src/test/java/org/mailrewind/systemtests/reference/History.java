@@ -1,11 +1,11 @@
 package org.mailrewind.systemtests.reference;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -49,7 +49,10 @@ final class History {
     boolean changedFamily(Entry entry, long emailId) {
         int index = entries.indexOf(entry);
         long familyId = emails.getFamilyId(emailId);
-        return index > 0 && !Objects.equals(familiesAfterEntries.get(index - 1).get(familyId), familiesAfterEntries.get(index).get(familyId));
+        return index > 0
+                && !Objects.equals(
+                        familiesAfterEntries.get(index - 1).get(familyId),
+                        familiesAfterEntries.get(index).get(familyId));
     }
 
     /** Makes the families of two emails one, throughout the history. */

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.History.Replayed;
@@ -119,9 +120,15 @@ public final class ReferenceMailbox {
 
     /** Logs an {@code Append}, and returns the email's id. {@code sources} has at most one element. */
     public long appendEmail(String client, Verb.Append verb, Object content, List<Named> sources) {
-        Entry entry = createEntry(client, 0, verb, sources);
+        Set<MessageKey> unshownKeys = sources.stream()
+                .map(Named::key)
+                .filter(key -> !isBodyShown(key))
+                .collect(Collectors.toSet());
+        Entry entry = new Entry(positionSource.applyAsLong(verb), client, 0, verb, sources, unshownKeys);
         history.emails.addEmail(entry.position(), content);
-        sources.forEach(source -> history.linkEmails(source.emailId(), entry.position()));
+        sources.stream()
+                .filter(source -> isBodyShown(source.key()))
+                .forEach(source -> history.linkEmails(source.emailId(), entry.position()));
         return applyLive(entry).position();
     }
 
@@ -164,7 +171,9 @@ public final class ReferenceMailbox {
         MessageKey previousKey = followUpNotices.get(undo);
         Placement previous = previousKey == null ? null : findMessage(previousKey);
         MessageKey key = new MessageKey(
-                logOperatorVerb(0, new Verb.FollowUp(previous == null ? null : previousKey), List.of()).position(), 0);
+                logOperatorVerb(0, new Verb.FollowUp(previous == null ? null : previousKey), List.of())
+                        .position(),
+                0);
         followUpNotices.put(undo, key);
         Set<String> userFlags = new TreeSet<>(previous == null ? Set.of() : previous.flags());
         userFlags.removeAll(Set.of(Placement.SEEN, Placement.DELETED, Placement.NOTICE));
