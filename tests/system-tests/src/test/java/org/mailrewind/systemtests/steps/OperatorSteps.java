@@ -54,10 +54,10 @@ final class OperatorSteps {
 
     void runUndo(String command, List<String> arguments) {
         Range range = new Range(horizonPosition, Long.MAX_VALUE);
-        if (command.startsWith("repair-") && !deliveries.isEmpty()) {
+        if (command.matches("repair-(first|last)") && !deliveries.isEmpty()) {
             range = command.equals("repair-first") ? deliveries.getFirst() : deliveries.getLast();
         }
-        boolean cancels = command.equals("cancel");
+        boolean cancels = command.endsWith("cancel");
         List<Repair> reverted = command.equals("revert")
                 ? repairs.stream()
                         .skip(arguments.isEmpty() ? 0 : Long.parseLong(arguments.getFirst()) - 1)

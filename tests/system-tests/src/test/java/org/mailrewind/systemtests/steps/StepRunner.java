@@ -119,7 +119,7 @@ public final class StepRunner {
                 emailsById.put(operator.deliverEmail(deliveredEmails.getLast(), arguments), deliveredEmails.getLast());
                 readMessages(_ -> false);
             }
-            case "repair", "repair-first", "repair-last", "cancel", "undo", "revert" -> {
+            case "repair", "repair-first", "repair-last", "repair-cancel", "cancel", "undo", "revert" -> {
                 operator.runUndo(command, arguments);
                 selections.recordCutover(driver.readContents());
                 recordMessages();
