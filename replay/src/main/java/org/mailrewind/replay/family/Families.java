@@ -241,7 +241,7 @@ public final class Families {
         context.links.takeNewCandidates();
         LongSet visitedIds = new LongOpenHashSet();
         for (long emailId : emailIds) {
-            if (!visitedIds.contains(emailId)) {
+            if (visitedIds.add(emailId)) {
                 LongList familyIds = context.links.listLinkedEmails(emailId);
                 visitedIds.addAll(familyIds.subList(1, familyIds.size()));
                 requestReplay(familyIds, startsByEmail);
