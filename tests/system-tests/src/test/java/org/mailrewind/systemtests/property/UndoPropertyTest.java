@@ -30,47 +30,7 @@ import org.mailrewind.systemtests.steps.Example;
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
     /** For each rule, a seed of {@link Comparison#generateHistory} whose result needs it. */
-    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(
-            Map.entry(Rule.REPAIRED_FILTER, 0),
-            Map.entry(Rule.REVERTS, 43),
-            Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, -1),
-            Map.entry(Rule.LIVE_ORDINALS, 14),
-            Map.entry(Rule.INBOX_ORDINAL_FIRST, 83),
-            Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 6626),
-            Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 7568),
-            Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 60),
-            Map.entry(Rule.RECORDED_SKIP, 7),
-            Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 213),
-            Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),
-            Map.entry(Rule.FLAGGING_MOVES, 134),
-            Map.entry(Rule.TRANSFER_CLEARS_DELETED, 110),
-            Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 840),
-            Map.entry(Rule.SUBSTITUTION, 264),
-            Map.entry(Rule.REINSTATEMENT, 1),
-            Map.entry(Rule.REPLACEMENT, 3),
-            Map.entry(Rule.GUARD_AT_DELIVERY, 6),
-            Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 70),
-            Map.entry(Rule.GUARD_AT_CUTOVER, 148),
-            Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 134),
-            Map.entry(Rule.END_BY_OPENING, 92),
-            Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 88),
-            Map.entry(Rule.END_BY_RESCUE, 49),
-            Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 107),
-            Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 1093),
-            Map.entry(Rule.END_AT_HOME, 2),
-            Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 12893),
-            Map.entry(Rule.END_BY_DISPOSAL, 111),
-            Map.entry(Rule.END_NEEDS_CURRENT_UID, 35),
-            Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 12),
-            Map.entry(Rule.RETURN_AT_CUTOVER, 6),
-            Map.entry(Rule.RETURN_LIVE, 8),
-            Map.entry(Rule.RETURN_IN_REPLAY, 67),
-            Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 4343),
-            Map.entry(Rule.RELIANCE, 55),
-            Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 228),
-            Map.entry(Rule.SEVERAL_MESSAGES, 190),
-            Map.entry(Rule.DUPLICATE_LIMIT, 1),
-            Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 54));
+    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(Map.entry(Rule.REPAIRED_FILTER, 0),Map.entry(Rule.REVERTS, 4),Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, 26),Map.entry(Rule.LIVE_ORDINALS, 14),Map.entry(Rule.INBOX_ORDINAL_FIRST, 102),Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 3532),Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 790),Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 140),Map.entry(Rule.RECORDED_SKIP, 1),Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 502),Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),Map.entry(Rule.FLAGGING_MOVES, 6),Map.entry(Rule.TRANSFER_CLEARS_DELETED, 12),Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 299),Map.entry(Rule.SUBSTITUTION, 6),Map.entry(Rule.REINSTATEMENT, 2),Map.entry(Rule.REPLACEMENT, 7),Map.entry(Rule.GUARD_AT_DELIVERY, 4),Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 37),Map.entry(Rule.GUARD_AT_CUTOVER, 7),Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 49),Map.entry(Rule.END_BY_OPENING, 106),Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 86),Map.entry(Rule.END_BY_RESCUE, 1),Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 7),Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 473),Map.entry(Rule.END_AT_HOME, 0),Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 5626),Map.entry(Rule.END_BY_DISPOSAL, 300),Map.entry(Rule.END_NEEDS_CURRENT_UID, 12),Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 7),Map.entry(Rule.RETURN_AT_CUTOVER, 4),Map.entry(Rule.RETURN_LIVE, 7),Map.entry(Rule.RETURN_IN_REPLAY, 7),Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 2247),Map.entry(Rule.RELIANCE, 14),Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 704),Map.entry(Rule.SEVERAL_MESSAGES, 80),Map.entry(Rule.DUPLICATE_LIMIT, 3),Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
 
     @AfterAll
     static void checkMemoryIsReleased() {
