@@ -28,6 +28,7 @@ import org.mailrewind.model.proto.AdoptGuards;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
@@ -232,6 +233,14 @@ public final class MailboxWriter extends StoredMailbox {
                 ? LiveVerbs.apply(new State(), record)
                 : LegacyVerbs.apply(new State(), record);
         applyUnrewoundEffects(verb);
+        for (MessageImages images : completed.getImagesList()) {
+            if (images.getReturned()) {
+                // Only a first Fetch is logged, and rule 5 needs one to keep the message if a revert removes its
+                // return.
+                StoredMessage message = getStoredMessage(images.getMessageId());
+                replaceMessage(message, message.withShown(ShownLevel.SHOWN_LEVEL_NONE));
+            }
+        }
         appendRecord(completed);
         return completed;
     }

@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.HistoryCursor;
@@ -141,6 +142,19 @@ class GuardsTest extends UndoFixture {
                         .getUidNext())
                 .isEqualTo(2);
         verifyUndo();
+    }
+
+    @Test
+    void returnedMessageThatIsListedAgainSurvivesTheRevert() {
+        call(Requests.move(selectAll("Junk"), "Archive"));
+        call(Requests.fetch(getFolderId("Archive"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_METADATA));
+        runUndo(createFilterRepair("keep;"));
+        emptyFolder("Archive");
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_METADATA));
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+
+        assertThat(listMessages()).containsExactly("Junk: invoice");
     }
 
     private void appendEmail(String folder, String addedField) {

@@ -698,7 +698,7 @@ class ReturnFoldersTest extends UndoFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"copy", "copy of a copy", "earlier undo", "forwarded copy"})
-    void cancelledCopyKeepsItsPendingReturnIfItsSourceIsDeletedInInbox(String variant) {
+    void emailSurvivesACancelledCopyWhoseSourceIsDeletedInInbox(String variant) {
         if (variant.equals("copy of a copy")) {
             call(Requests.copy(selectAll("Junk"), TRASH).setClientAddress(OTHER_CLIENT));
             call(Requests.copy(selectAll(TRASH), "Archive"));
@@ -715,7 +715,8 @@ class ReturnFoldersTest extends UndoFixture {
         }
         emptyFolder("INBOX");
         runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
-        assertThat(listMessages()).containsExactly("Archive: invoice");
+        assertThat(listMessages())
+                .containsExactly(variant.equals("copy of a copy") ? "Archive: invoice" : "INBOX: invoice");
 
         emptyFolder("Archive");
 
@@ -762,7 +763,8 @@ class ReturnFoldersTest extends UndoFixture {
             call(Requests.addFlags(selectRetiredUid(), "\\Deleted"));
             call(Requests.expunge(selectRetiredUid()));
         }
-        assertThat(listMessages()).isEmpty();
+        // Rule 7: a forwarded deletion guards a kept message, even an opened one.
+        assertThat(listMessages()).isEqualTo(usesMove ? List.of("INBOX: invoice") : List.of());
 
         runUndo(Repair.newBuilder().addCancelledClients(OTHER_CLIENT));
 
@@ -782,10 +784,9 @@ class ReturnFoldersTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
-    /** A return folder is a name. Rule 9 creates it in replay, and a pending return uses INBOX instead. */
     @ParameterizedTest
-    @CsvSource({"true,Bills", "false,INBOX"})
-    void mailReturnsAfterItsReturnFolderIsRenamed(boolean isRemovedBeforeUndo, String expectedFolder) {
+    @ValueSource(booleans = {true, false})
+    void mailReturnsToItsRenamedHome(boolean isRemovedBeforeUndo) {
         call(Requests.createFolder("Bills"));
         call(Requests.move(selectAll("Junk"), TRASH));
         if (!isRemovedBeforeUndo) {
@@ -798,7 +799,7 @@ class ReturnFoldersTest extends UndoFixture {
             runUndo(createFilterRepair("require \"mailbox\"; fileinto :create \"Bills\";"));
         }
 
-        assertThat(listMessages()).containsExactly(expectedFolder + ": invoice");
+        assertThat(listMessages()).containsExactly("Paid: invoice");
         assertThat(runUndo(Repair.newBuilder()).getChanges()).isZero();
     }
 
