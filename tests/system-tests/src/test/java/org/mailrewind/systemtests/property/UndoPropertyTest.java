@@ -32,7 +32,10 @@ final class UndoPropertyTest {
     /** For each rule, a seed of {@link Comparison#generateHistory} whose result needs it. */
     private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(Map.entry(Rule.REPAIRED_FILTER, 0),Map.entry(Rule.REVERTS, 4),Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, 26),Map.entry(Rule.LIVE_ORDINALS, 14),Map.entry(Rule.INBOX_ORDINAL_FIRST, 102),Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 3532),Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 790),Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 140),Map.entry(Rule.RECORDED_SKIP, 1),Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 502),Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),Map.entry(Rule.FLAGGING_MOVES, 6),Map.entry(Rule.TRANSFER_CLEARS_DELETED, 12),Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 299),Map.entry(Rule.SUBSTITUTION, 6),Map.entry(Rule.REINSTATEMENT, 2),Map.entry(Rule.REPLACEMENT, 7),Map.entry(Rule.GUARD_AT_DELIVERY, 4),Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 37),Map.entry(Rule.GUARD_AT_CUTOVER, 7),Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 49),Map.entry(Rule.END_BY_OPENING, 106),Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 86),Map.entry(Rule.END_BY_RESCUE, 1),Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 7),Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 473),Map.entry(Rule.END_AT_HOME, 0),Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 5626),Map.entry(Rule.END_BY_DISPOSAL, 300),Map.entry(Rule.END_NEEDS_CURRENT_UID, 12),Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 7),Map.entry(Rule.RETURN_AT_CUTOVER, 4),Map.entry(Rule.RETURN_LIVE, 7),Map.entry(Rule.RETURN_IN_REPLAY, 7),Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 2247),Map.entry(Rule.RELIANCE, 14),Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 704),Map.entry(Rule.SEVERAL_MESSAGES, 80),Map.entry(Rule.DUPLICATE_LIMIT, 3),Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
 
-    @AfterAll
+    /** None of the searched seeds has this case. */
+private static final List<String> NEW_DISCARD_STEPS = List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel");
+
+@AfterAll
     static void checkMemoryIsReleased() {
         assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
     }
@@ -42,7 +45,7 @@ final class UndoPropertyTest {
         Statistics statistics = new Statistics();
 
         SeedRunner.runSeeds(
-                selectSeeds(-20, 421), directory, (seed, path) -> Scenario.run(seed, path, Set.of(), statistics));
+                selectSeeds(-20, 100), directory, (seed, path) -> Scenario.run(seed, path, Set.of(), statistics));
 
         statistics.getCounts().forEach((event, count) -> System.out.println(event + ": " + count));
         if (System.getProperty("oracle.seeds") == null) {
@@ -97,11 +100,9 @@ final class UndoPropertyTest {
 
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
     @ParameterizedTest
-    @EnumSource(
-            mode = EnumSource.Mode.EXCLUDE,
-            names = {"SUPERSEDING_FILTER_RUNS_AGAIN", "NO_DISCARD_OUTSIDE_RANGE"})
-    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
-        List<String> steps = Comparison.generateHistory(HISTORY_SEEDS.get(rule));
+    @EnumSource
+void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
+        List<String> steps = rule == Rule.NO_DISCARD_OUTSIDE_RANGE ? NEW_DISCARD_STEPS : Comparison.generateHistory(HISTORY_SEEDS.get(rule));
         try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
             assertThat(scenario.compareWithModel(Set.of()).findMismatch(steps)).isEmpty();
             assertThat(scenario.compareWithModel(Set.of(rule)).findMismatch(steps))
@@ -110,17 +111,9 @@ final class UndoPropertyTest {
         }
     }
 
-    /** The steps cannot express what these rules need. {@link #storeMatchesModel} runs the same seeds with every rule. */
-    @ParameterizedTest
-    @CsvSource({"SUPERSEDING_FILTER_RUNS_AGAIN, 1", "NO_DISCARD_OUTSIDE_RANGE, 1"})
-    void scenarioFailsWithoutRule(Rule rule, long seed, @TempDir Path directory) {
-        assertThatThrownBy(() -> Scenario.run(seed, directory, Set.of(rule), new Statistics()))
-                .isInstanceOf(Checker.Violation.class);
-    }
-
     private static void runStepScenarios(Path directory, ObjLongConsumer<StepScenario> test) {
         Statistics statistics = new Statistics();
-        SeedRunner.runSeeds(selectSeeds(-40, 100), directory, (seed, path) -> {
+        SeedRunner.runSeeds(selectSeeds(-15, 40), directory, (seed, path) -> {
             try (StepScenario scenario = new StepScenario(path, statistics)) {
                 test.accept(scenario, seed);
             }

@@ -154,9 +154,8 @@ final class Plan {
         }
         Filter.Result result = runFilter(deliver.filter(), deliver.header());
         boolean usesResult = repair != null
-                ? isEnabled(Rule.SUPERSEDING_FILTER_RUNS_AGAIN)
-                : hasChangedInput(deliver, result, repairs)
-                        && !(result.verdict().isEmpty() && isEnabled(Rule.NO_DISCARD_OUTSIDE_RANGE));
+                || (hasChangedInput(deliver, result, repairs)
+                        && !(result.verdict().isEmpty() && isEnabled(Rule.NO_DISCARD_OUTSIDE_RANGE)));
         return usesResult ? result : deliver.liveResult();
     }
 
