@@ -1,7 +1,6 @@
 package org.mailrewind.systemtests.property;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.systemtests.reference.Rule;
@@ -30,12 +28,53 @@ import org.mailrewind.systemtests.steps.Example;
 @Execution(ExecutionMode.CONCURRENT)
 final class UndoPropertyTest {
     /** For each rule, a seed of {@link Comparison#generateHistory} whose result needs it. */
-    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(Map.entry(Rule.REPAIRED_FILTER, 0),Map.entry(Rule.REVERTS, 4),Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, 26),Map.entry(Rule.LIVE_ORDINALS, 14),Map.entry(Rule.INBOX_ORDINAL_FIRST, 102),Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 3532),Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 790),Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 140),Map.entry(Rule.RECORDED_SKIP, 1),Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 502),Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),Map.entry(Rule.FLAGGING_MOVES, 6),Map.entry(Rule.TRANSFER_CLEARS_DELETED, 12),Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 299),Map.entry(Rule.SUBSTITUTION, 6),Map.entry(Rule.REINSTATEMENT, 2),Map.entry(Rule.REPLACEMENT, 7),Map.entry(Rule.GUARD_AT_DELIVERY, 4),Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 37),Map.entry(Rule.GUARD_AT_CUTOVER, 7),Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 49),Map.entry(Rule.END_BY_OPENING, 106),Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 86),Map.entry(Rule.END_BY_RESCUE, 1),Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 7),Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 473),Map.entry(Rule.END_AT_HOME, 0),Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 5626),Map.entry(Rule.END_BY_DISPOSAL, 300),Map.entry(Rule.END_NEEDS_CURRENT_UID, 12),Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 7),Map.entry(Rule.RETURN_AT_CUTOVER, 4),Map.entry(Rule.RETURN_LIVE, 7),Map.entry(Rule.RETURN_IN_REPLAY, 7),Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 2247),Map.entry(Rule.RELIANCE, 14),Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 704),Map.entry(Rule.SEVERAL_MESSAGES, 80),Map.entry(Rule.DUPLICATE_LIMIT, 3),Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
+    private static final Map<Rule, Integer> HISTORY_SEEDS = Map.ofEntries(
+            Map.entry(Rule.REPAIRED_FILTER, 0),
+            Map.entry(Rule.REVERTS, 4),
+            Map.entry(Rule.REPEAT_OF_DISCARDED_EMAIL, 26),
+            Map.entry(Rule.LIVE_ORDINALS, 14),
+            Map.entry(Rule.INBOX_ORDINAL_FIRST, 102),
+            Map.entry(Rule.CHANGED_FOLDER_TEST_RUNS_AGAIN, 3532),
+            Map.entry(Rule.CORRECTED_DUPLICATE_RUNS_AGAIN, 790),
+            Map.entry(Rule.CUTOVER_ADOPTS_TRACKED_IDS, 140),
+            Map.entry(Rule.RECORDED_SKIP, 1),
+            Map.entry(Rule.EXPUNGE_NEEDS_FLAG, 502),
+            Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),
+            Map.entry(Rule.FLAGGING_MOVES, 6),
+            Map.entry(Rule.TRANSFER_CLEARS_DELETED, 12),
+            Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 299),
+            Map.entry(Rule.SUBSTITUTION, 6),
+            Map.entry(Rule.REINSTATEMENT, 2),
+            Map.entry(Rule.REPLACEMENT, 7),
+            Map.entry(Rule.GUARD_AT_DELIVERY, 4),
+            Map.entry(Rule.GUARD_AT_CANCELLED_VERB, 37),
+            Map.entry(Rule.GUARD_AT_CUTOVER, 7),
+            Map.entry(Rule.GUARD_AT_FORWARDED_DELETION, 49),
+            Map.entry(Rule.END_BY_OPENING, 106),
+            Map.entry(Rule.OPENING_NEEDS_KEPT_MESSAGE, 86),
+            Map.entry(Rule.END_BY_RESCUE, 1),
+            Map.entry(Rule.RESCUE_NEEDS_UNDELETED_MESSAGE, 7),
+            Map.entry(Rule.APPEND_IS_NO_DISPOSAL, 473),
+            Map.entry(Rule.END_AT_HOME, 0),
+            Map.entry(Rule.APPEND_NEEDS_SOURCE_AT_HOME, 5626),
+            Map.entry(Rule.END_BY_DISPOSAL, 300),
+            Map.entry(Rule.END_NEEDS_CURRENT_UID, 12),
+            Map.entry(Rule.END_NEEDS_LAST_MESSAGE, 7),
+            Map.entry(Rule.RETURN_AT_CUTOVER, 4),
+            Map.entry(Rule.RETURN_LIVE, 7),
+            Map.entry(Rule.RETURN_IN_REPLAY, 7),
+            Map.entry(Rule.RETURNED_MESSAGE_IS_UNSHOWN, 2247),
+            Map.entry(Rule.RELIANCE, 14),
+            Map.entry(Rule.RELIANCE_ON_KEPT_MESSAGE, 704),
+            Map.entry(Rule.SEVERAL_MESSAGES, 80),
+            Map.entry(Rule.DUPLICATE_LIMIT, 3),
+            Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
 
     /** None of the searched seeds has this case. */
-private static final List<String> NEW_DISCARD_STEPS = List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel");
+    private static final List<String> NEW_DISCARD_STEPS =
+            List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel");
 
-@AfterAll
+    @AfterAll
     static void checkMemoryIsReleased() {
         assertThat(MemoryBudget.PROCESS.getReservedBytes()).isZero();
     }
@@ -101,8 +140,10 @@ private static final List<String> NEW_DISCARD_STEPS = List.of("X delete-folder W
     /** The store and the model then differ by one rule, exactly as they would if the product had lost it. */
     @ParameterizedTest
     @EnumSource
-void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
-        List<String> steps = rule == Rule.NO_DISCARD_OUTSIDE_RANGE ? NEW_DISCARD_STEPS : Comparison.generateHistory(HISTORY_SEEDS.get(rule));
+    void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
+        List<String> steps = rule == Rule.NO_DISCARD_OUTSIDE_RANGE
+                ? NEW_DISCARD_STEPS
+                : Comparison.generateHistory(HISTORY_SEEDS.get(rule));
         try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
             assertThat(scenario.compareWithModel(Set.of()).findMismatch(steps)).isEmpty();
             assertThat(scenario.compareWithModel(Set.of(rule)).findMismatch(steps))

@@ -58,9 +58,12 @@ public record Outcome(
             }
         }
         long cancelledPosition = findLastPosition(cancelled, entry -> entry.namesOrCreatesMessage(key));
-    boolean isCancelled = repair.filter() == null || cancelledPosition != 0;
-    // A verb that an earlier undo has already cancelled can precede the family start.
-    if (repair.filter() != null && cancelledPosition <= findLastPosition(history.getEntries(), entry -> entry.verb() instanceof Verb.Cutover)) {reasons.add("filter");
+        boolean isCancelled = repair.filter() == null || cancelledPosition != 0;
+        // A verb that an earlier undo has already cancelled can precede the family start.
+        if (repair.filter() != null
+                && cancelledPosition
+                        <= findLastPosition(history.getEntries(), entry -> entry.verb() instanceof Verb.Cutover)) {
+            reasons.add("filter");
         }
         if (isCancelled || cancelled.stream().anyMatch(entry -> history.changedFamily(entry, emailId))) {
             reasons.add("verb-cancelled");

@@ -152,7 +152,10 @@ public final class ReferenceMailbox {
 
     public Entry logClientVerb(String client, Verb verb, List<Named> messages, Set<MessageKey> skipped) {
         if (verb instanceof Verb.Copy(String destination) && !Folders.DISPOSAL.contains(destination)) {
-            messages.stream().filter(named -> !named.observedFolder().equals(findMessage(named.key()).folder())).forEach(named -> copiedByForwarding.add(named.key()));
+            messages.stream()
+                    .filter(named -> !named.observedFolder()
+                            .equals(findMessage(named.key()).folder()))
+                    .forEach(named -> copiedByForwarding.add(named.key()));
         }
         return applyLive(new Entry(positionSource.applyAsLong(verb), client, 0, verb, messages, skipped));
     }

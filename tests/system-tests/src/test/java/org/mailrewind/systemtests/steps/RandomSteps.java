@@ -111,7 +111,16 @@ final class RandomSteps {
 
     String pickUndo() {
         String command = pickOne(
-                "repair", "repair", "repair", "repair-first", "repair-last", "repair-cancel", "cancel", "cancel", "revert", "revert");
+                "repair",
+                "repair",
+                "repair",
+                "repair-first",
+                "repair-last",
+                "repair-cancel",
+                "cancel",
+                "cancel",
+                "revert",
+                "revert");
         return switch (command) {
             case "cancel" -> command;
             case "revert" -> "revert " + (1 + random.nextInt(Math.max(1, runner.getUndoCount())));
