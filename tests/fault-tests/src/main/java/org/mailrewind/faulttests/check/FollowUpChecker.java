@@ -57,8 +57,12 @@ final class FollowUpChecker implements Checker {
                         .listStates(email.writes().size(), timelines.getLastGeneration()).stream()
                                 .map(GuardedDeletion.State::returningGeneration)
                                 .collect(Collectors.toSet());
+                // The notice is that of the undo under which the live mailbox got the guard.
                 Set<String> undoIds = timelines.undos().stream()
-                        .filter(undo -> generations.contains(undo.generation()))
+                        .filter(undo -> undo.commit() != null
+                                && undo.generation() <= Collections.max(generations)
+                                && !timelines.listFilters(undo.generation(), email).stream()
+                                        .allMatch(EmailModel::isFaulty))
                         .map(UndoHistory::id)
                         .collect(Collectors.toSet());
                 returns.add(new PossibleReturn(
