@@ -88,7 +88,10 @@ public record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
             diff.mergeFrom(piece).clearChanges();
         });
         changes.sort(Comparator.comparingLong(ChangeRecord::getMessageId));
+        List<ChangeRecord> hiddenChanges = new ArrayList<>(diff.getHiddenChangesList());
+        hiddenChanges.sort(Comparator.comparingLong(ChangeRecord::getMessageId));
         diff.setDeleted(deleted).clearChanges().addAllChanges(changes);
+        diff.clearHiddenChanges().addAllHiddenChanges(hiddenChanges);
         return record.build();
     }
 

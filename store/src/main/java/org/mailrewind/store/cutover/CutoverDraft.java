@@ -168,7 +168,7 @@ final class CutoverDraft {
     /** Covers what a page's rows depend on, apart from the live rows of its messages. */
     private byte[] computeDigest(StoredMailbox mailbox, MailboxDiff page) {
         Encoder out = new Encoder(4096).putBytes(page.toByteArray());
-        for (ChangeRecord change : page.getChangesList()) {
+        for (ChangeRecord change : listRecords(page)) {
             if (change.hasAfter()) {
                 out.putVarint(
                         folders.resolveDestination(mailbox, change.getAfter().getFolder()));
