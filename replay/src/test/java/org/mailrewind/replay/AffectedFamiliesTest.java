@@ -75,12 +75,7 @@ class AffectedFamiliesTest extends ReplayScenario {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(moveTo("Archive"), id);
         repairFilter("Work");
-        Verb.Builder deletion = TestVerbs.deleteFolder("Work", false);
-        deletion.getDeleteFolderBuilder().setFolderId(7);
-        Repair cancellation = createCancellation(mailbox.log(deletion));
-        // InMemoryMailbox has no folder ids.
-        Message message = mailbox.state.getMessage(id);
-        mailbox.state.putMessage(message.withGuard(message.guard().withDeletedHome(7)));
+        Repair cancellation = createCancellation(mailbox.log(TestVerbs.deleteFolder("Work", false)));
         mailbox.runUndo(cancellation);
         deleteMessage(id);
         assertMessages("Work");

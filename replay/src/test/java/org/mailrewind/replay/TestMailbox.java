@@ -78,7 +78,10 @@ final class TestMailbox implements ReplaySource, RepairFilter {
         for (MessageId id : ids) {
             verb.addMessages(nameMessage(id));
         }
-        HistoryRecord.Builder builder = HistoryRecord.newBuilder()
+        if (verb.hasDeleteFolder()) {
+verb.getDeleteFolderBuilder().setFolderId(position + 1);
+}
+HistoryRecord.Builder builder = HistoryRecord.newBuilder()
                 .setPosition(++position)
                 .setTimeMs(timeMs)
                 .setVerb(verb);
@@ -91,7 +94,11 @@ final class TestMailbox implements ReplaySource, RepairFilter {
         if (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY) {
             verb.getMessagesList().forEach(named -> shownBodies.add(new MessageId(named.getMessageId())));
         }
-        history.add(record);
+        if (verb.hasDeleteFolder()) {
+// InMemoryMailbox has no folder ids, so a deleted folder's id is the position of its deletion.
+state.listMessages().stream().filter(message -> message.guard() != null && message.guard().isHomeDeleted() && message.guard().deletedHomeId() == 0).forEach(message -> state.putMessage(message.withGuard(message.guard().withDeletedHome(position))));
+}
+history.add(record);
         serializedHistory.put(position, record.toByteArray());
         if (verb.hasAppend() && FamilyVerb.hasSource(record.getVerb())) {
             originalsByEmail.put(
