@@ -9,14 +9,18 @@
 **Fix.** A directive's filter point carries the version's acceptance time and recovery count. The shard resolves it to the first gap between that acceptance and the activation.
 The stored gap position was rejected for `--to`: a filter that is set during a catch-up has one too, although it was never lost.
 
-**Open (epoch-5).** Unless the coordinator was recovered too, only the times order a filter and a gap. In `slow_clock_moves_rewind_to_lost_filter.py`, the survivor's clock
+**epoch-5, fixed in 0.4.0.** Unless the coordinator was recovered too, only the times order a filter and a gap. In `slow_clock_moves_rewind_to_lost_filter.py`, the survivor's clock
 is 10 minutes behind during the recovery, so the gap seems to precede the filter. The undo is committed and restores one of two expunged emails, although the clock is right by then.
 With no client write after the filter's repeat, the undo aborts because nothing matches. The control passes.
-A fix needs an order without clocks, such as the coordinator's highest filter version at the gap, which a shard that is recovered alone cannot ask for. It was not attempted.
+A shard's recovery now needs a coordinator's leader, so the command asks it for its highest filter version, and the gap stores that.
+Taking the version when the coordinator first hears of the gap was rejected: if the coordinator fails for an hour after the recovery, and a waiting
+`filter set` precedes the first heartbeat, an undo to that filter would cancel an hour too much, with right clocks.
+The times still decide after a resume, and if the survivor restarts between its election and its gap.
 
 **Not covered,** by reading: `filter test` has no directive, so for a version that the shard never activated it uses the next one's acceptance.
 
 **Tests.** `ForcedRecoveryTest.adoptedFilterPointResolvesToTheRecovery` (all five cases) and `CommandsTest.directiveCarriesTheAcceptanceOfEachFilterPoint` failed without the fix.
 `rewind_to_adopted_filter_omits_later_writes.py` passes.
 
-The script of epoch-5 no longer runs: the fix of placement-1 refuses the recovery in its set-up. Its cause is unchanged, so the bug stays open.
+`ForcedRecoveryTest.filterVersionOrdersAFilterAndARecoveryWithASlowClock` covers epoch-5. Its script needs five nodes, so that the coordinator
+can resume while the shard cannot, and a majority of slow clocks.

@@ -15,10 +15,7 @@ Keeping all mail until the survivor's scrub has finished a pass was rejected for
 **Cost.** The survivor reads its copy once per discarded replica, and the shard has one replica for that much longer. During an upgrade, a moved replica
 uses its disk space until the shard's leader is upgraded, and delays the deletion of the node's other moved replicas.
 
-**Open (discard-2).** A survivor that is lost after the erasure and before the first complete copy loses the shard. `survivor_loss_after_discard_loses_shard.py` stalls
-the copy: the next forced recovery continued from an empty replica, and no Maildir had the email that all three replicas had held. Its control passes.
-Both replicas erase before they copy, and they keep only the mail that the survivor may lack. A fix needs room for both histories on a node, or an order of the discards
-in which the last waits for a complete copy. Neither was attempted.
+The time between the erasure and the first complete copy is [discard-2](discard-2-single-copy-after-recovery.md).
 
 **Tests.** Each of these failed with its fix disabled:
 

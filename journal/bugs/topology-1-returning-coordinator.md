@@ -14,10 +14,12 @@ if all its disks are lost. A replica whose own log has a recovery now also write
 
 Moving the shard back to the survivor was not built: a survivor that the operator had abandoned would displace the history that has served since.
 
-**Limits.** The majority that answers can itself be outdated, if two of its nodes were replaced. Below feature level 3, a recovered coordinator's
-topology does not win. By reading, the mail is then in `shards/kept/`.
+**The rest (placement-1), in 0.4.0.** The majority that answers can itself be outdated, if two of its nodes were replaced, so both exceptions are gone.
+Below feature level 3, a recovered coordinator's topology does not win, so a moved replica with more recoveries than its leader is no longer deleted:
+it is reported as conflicting until an operator discards it. It does not run, because as a sole voter it would lead.
+Scripts that recovered a shard before the coordinator now use the other order. Those that need a write before the catch-up freeze the coordinator's node.
 
 **Tests.** `returning_coordinator_deletes_recovered_shard.py` failed before the fix and passes.
-`RecoveryRoutesTest.shardThatMayHaveMovedIsRefusedWithoutTheCoordinator` and `GroupHostTest.mailIsKeptBeforeTheDeletionIfTheLeaderHasNoGap` fail
+`RecoveryTest.shardThatMayHaveMovedIsRefusedWithoutTheCoordinator` and `GroupHostTest.mailIsKeptBeforeTheDeletionIfTheLeaderHasNoGap` fail
 without it. Two scripts used the refused order as their setup, and keep their checks: `slow_clock_extends_adopted_commit.py` now recovers both groups in
 one command, and `lost_until_point_follows_later_writes.py` starts a second node for its second recovery.

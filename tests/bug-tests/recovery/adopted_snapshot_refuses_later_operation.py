@@ -29,8 +29,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         time.sleep(3)
         cluster.run_command("mailbox", "purge", "--folder", "INBOX", "--older-than", "0s")
         restart_without_quorum(cluster)
-        recover_group(cluster, "0", 1)
         recover_group(cluster, "coordinator", 1 if arguments.control else 3)
+        recover_group(cluster, "0", 1)
         wait_until(lambda: any(snapshot["complete"] for snapshot in cluster.run_command("snapshot", "list")[1]["snapshots"]),
                    60, "the adoption of the snapshot")
         _, output = cluster.run_command(

@@ -36,8 +36,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if not arguments.control:
             cluster.run_command("undo", "verify")
         restart_without_quorum(cluster)
-        recover_group(cluster, "0", 1)
         recover_group(cluster, "coordinator", 3)
+        recover_group(cluster, "0", 1)
         wait_until(lambda: list_undo_states(cluster) == {"u1": "committed"}, 60, "the adoption of u1")
         actual = cluster.run_command("undo", "report")[1]["totals"]
         return None if actual == expected else f"the committed u1 made {expected}, but `undo report` shows {actual}"

@@ -43,8 +43,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         for number in (1, 2):
             fill_disk(cluster, number)
         cluster.run_command("cluster", "force-recover", "--accept-data-loss")
-        wait_until(lambda: all("free for the mail that is kept" in cluster.read_node_log(number) for number in (1, 2)),
-                   30, "the discards to wait for space")
+        wait_until(lambda: any("free for the mail that is kept" in cluster.read_node_log(number) for number in (1, 2)),
+                   30, "the first discard to wait for space")
         cluster.kill_nodes(3)
         if arguments.control:
             cluster.kill_nodes(1, 2)

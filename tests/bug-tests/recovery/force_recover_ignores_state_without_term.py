@@ -38,7 +38,7 @@ def run_scenario(arguments):
         time.sleep(3)
         log_progress(f"problems: {cluster.get_status()['problems']}")
         if arguments.control:
-            cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", "0", "--from", "storage1")
+            cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--from", "storage1")
         _, output = cluster.run_command("cluster", "force-recover", "--accept-data-loss")
         log_progress(f"`cluster force-recover`: {output['groups']}")
         poll_until(lambda: cluster.get_readiness(1) == 200 and cluster.get_readiness(3) == 200, 60)

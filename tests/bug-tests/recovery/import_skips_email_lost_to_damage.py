@@ -38,7 +38,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.start_node(3)
         wait_until(lambda: cluster.get_status().get("leaderless_shards"), 60, "storage3 to start")
         time.sleep(5)
-        cluster.run_command("cluster", "force-recover", "--accept-data-loss")
+        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy")
         if not any("[Lost to disk damage]" in content for content in fetch_emails(cluster)):
             raise SetupError("the salvage has left no placeholder")
         result = cluster.run_command("mailbox", "import", ADDRESS, "--maildir", maildir)[1]

@@ -49,7 +49,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         run_with_script(cluster, "keep;", "undo", "run", "--yes", "--to", "snapshot:rescanned", "--filter")
         SCANNER_AVAILABLE.clear()
         restart_without_quorum(cluster)
-        for group, node_number in (("0", 3), ("1", 1), ("coordinator", 3)):
+        for group, node_number in (("coordinator", 3), ("0", 3), ("1", 1)):
             recover_group(cluster, group, node_number)
         wait_until(lambda: "u2" in list_undo_states(cluster), 60, "the adoption of the commits")
         cluster.run_command("undo", "pause")

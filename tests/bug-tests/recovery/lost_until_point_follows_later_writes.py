@@ -18,13 +18,19 @@ import time
 sys.dont_write_bytecode = True
 from cluster_harness import Cluster, SetupError, run_main, wait_until
 from repeated_commit_cancels_later_writes import ADDRESS, list_subjects
-from undo_recovery_support import recover_group, restart_without_quorum, run_with_script
+from undo_recovery_support import recover_group, recover_shard_before_catch_up, restart_without_quorum, run_with_script
 
 
 def append_email(cluster: Cluster, subject: str) -> None:
     with cluster.open_session(ADDRESS) as session:
         if session.append("Sent", None, None, f"Subject: {subject}\r\n\r\nBody.\r\n".encode())[0] != "OK":
             raise SetupError(f"the APPEND of {subject} was refused")
+
+
+def append_after_recovery(cluster: Cluster) -> None:
+    cluster.read_inbox(ADDRESS)
+    time.sleep(5)
+    append_email(cluster, "genuine")
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
@@ -41,23 +47,22 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         restart_without_quorum(cluster)
         if arguments.scenario == "adopted-filter":
             recover_group(cluster, "coordinator", 1 if arguments.control else 3)
-        recover_group(cluster, str(shard), 3)
-        cluster.read_inbox(ADDRESS)
-        time.sleep(5)
-        append_email(cluster, "genuine")
-        if arguments.scenario != "adopted-filter":
+            recover_group(cluster, str(shard), 3)
+            append_after_recovery(cluster)
+        else:
+            recover_group(cluster, "coordinator", 1)
+            with recover_shard_before_catch_up(cluster, shard, 3):
+                append_after_recovery(cluster)
+                if not arguments.control:
+                    cluster.kill_nodes(1)
             if not arguments.control:
-                cluster.kill_nodes(1, 3)
-                cluster.start_node(3)
-                # Without the coordinator, a shard is recovered only if a second node confirms its placement.
-                cluster.start_node(2)
-                cluster.wait_until_leaderless(3)
-                wait_until(lambda: "storage2 cannot serve" in cluster.describe_status(3), 60, "the conflict of storage2")
-                recover_group(cluster, str(shard), 3)
-                cluster.kill_nodes(2)
+                cluster.kill_nodes(3)
                 cluster.start_node(1)
                 cluster.wait_until_leaderless(1)
-            recover_group(cluster, "coordinator", 1)
+                recover_group(cluster, "coordinator", 1)
+                cluster.start_node(3)
+                wait_until(lambda: "it was the only voter" in cluster.describe_status(1), 60, "the replica of storage3")
+                recover_group(cluster, str(shard), 3)
         recover_group(cluster, str(1 - shard), 1)
         time.sleep(10)
         if len(list_subjects(cluster, "Sent")) != 2:

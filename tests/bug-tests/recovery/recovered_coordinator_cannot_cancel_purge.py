@@ -28,8 +28,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(3)
         cluster.run_command("mailbox", "purge", "--folder", "INBOX", "--older-than", "0s")
         restart_without_quorum(cluster)
-        recover_group(cluster, "0", 1)
         recover_group(cluster, "coordinator", 1 if arguments.control else 3)
+        recover_group(cluster, "0", 1)
         time.sleep(10)
         log_progress(f"`operation list`: {cluster.run_command('operation', 'list')[1]}")
         _, output = cluster.run_command(

@@ -49,7 +49,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.start_node(1)
         cluster.start_node(3)
         cluster.wait_until_leaderless(1, 3)
-        for group, number in (("0", 1), ("coordinator", 1 if arguments.control else 3)):
+        for group, number in (("coordinator", 1 if arguments.control else 3), ("0", 1)):
             cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", f"storage{number}")
         time.sleep(5)
         if cluster.run_command("snapshot", "create", "lost", check=False)[0] == 0:

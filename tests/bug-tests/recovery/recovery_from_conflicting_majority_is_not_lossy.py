@@ -46,7 +46,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             raise SetupError("the second recovery has not lost exactly one email")
         uid_validities.append(read_uid_validity(cluster))
         is_lossy = next(group["lossy"] for group in groups if group["group"] == "0")
-        if is_lossy and uid_validities[2] not in uid_validities[:2]:
+        if is_lossy and uid_validities[2] > max(uid_validities[:2]):
             return None
         return f"an acknowledged email is lost; lossy={is_lossy}, and the UIDVALIDITY values were {uid_validities}"
 

@@ -2,18 +2,20 @@
 """The repeat of a lost `--cancel-client` undo cancels writes from after that undo's commit (gaps-3; P1, UND-3, UND-11).
 
 Trigger:  storage3 is killed. An undo with `--cancel-client 127.0.0.1` is committed. The shard is recovered from storage3.
-          A client at that address appends an email, and then the coordinator is recovered from storage1.
+          A client at that address appends an email, before the coordinator, which is recovered from storage1, reaches the shard.
           With --control, the shard is recovered from storage1 too.
 Expected: the email stays, because the undo had ended before it was appended.
 Got:      the coordinator repeats the undo without an end, and the email disappears.
 """
 
 import argparse
+import contextlib
 import sys
 import time
 
 sys.dont_write_bytecode = True
 from cluster_harness import Cluster, SetupError, log_progress, poll_until, run_main
+from undo_recovery_support import recover_group, recover_shard_before_catch_up
 
 ADDRESS = "user@example.org"
 
@@ -42,13 +44,14 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.start_node(1)
         cluster.start_node(3)
         cluster.wait_until_leaderless(1, 3)
-        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", "0",
-                            "--from", "storage1" if arguments.control else "storage3")
-        cluster.read_inbox(ADDRESS)
-        with cluster.open_session(ADDRESS) as session:
-            if session.append("Sent", None, None, b"Subject: appended\r\n\r\nBody.\r\n")[0] != "OK":
-                raise SetupError("APPEND was refused")
-        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", "coordinator", "--from", "storage1")
+        recover_group(cluster, "coordinator", 1)
+        with recover_shard_before_catch_up(cluster, 0, 3) if not arguments.control else contextlib.nullcontext():
+            if arguments.control:
+                recover_group(cluster, "0", 1)
+            cluster.read_inbox(ADDRESS)
+            with cluster.open_session(ADDRESS) as session:
+                if session.append("Sent", None, None, b"Subject: appended\r\n\r\nBody.\r\n")[0] != "OK":
+                    raise SetupError("APPEND was refused")
         poll_until(lambda: "first" in cluster.read_inbox(ADDRESS).values(), 30)
         time.sleep(2)
         subjects = {folder: list_subjects(cluster, folder) for folder in ("INBOX", "Sent", "Junk", "Trash")}

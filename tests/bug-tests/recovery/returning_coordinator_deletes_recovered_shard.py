@@ -17,7 +17,7 @@ sys.dont_write_bytecode = True
 from cluster_harness import Cluster, SetupError, log_progress, poll_until, run_main, wait_until
 from returning_topology_hides_recovered_shard import ADDRESS, INITIAL_NODES, list_hosts
 
-RECOVERY_COMMAND = ("cluster", "force-recover", "--accept-data-loss", "--group", "0")
+RECOVERY_COMMAND = ("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy", "--group", "0")
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:

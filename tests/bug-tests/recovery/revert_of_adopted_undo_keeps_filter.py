@@ -32,7 +32,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.start_node(1)
         cluster.start_node(3)
         cluster.wait_until_leaderless(1, 3)
-        for group, number in (("0", 1), ("coordinator", 1 if arguments.control else 3)):
+        for group, number in (("coordinator", 1 if arguments.control else 3), ("0", 1)):
             cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", f"storage{number}")
         poll_until(lambda: cluster.run_command("undo", "list")[1]["undos"][0]["state"] == "committed", 30)
         cluster.run_command("undo", "run", "--yes", "--to", "filter:1", "--revert-undo", "u1")

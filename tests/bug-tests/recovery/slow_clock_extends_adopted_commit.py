@@ -38,7 +38,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(1, 2)
         cluster.start_node(3, environment=None if arguments.control else create_wrong_clock_environment() | {"FAKETIME": "-10m"})
         cluster.wait_until_leaderless(3)
-        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", "0", "--group", "coordinator")
+        cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy", "--group", "0", "--group", "coordinator")
         cluster.deliver_email(address, "after-recovery")
         with cluster.open_session(address) as session:
             if session.append("Sent", None, None, b"Subject: appended\r\n\r\nBody.\r\n")[0] != "OK":

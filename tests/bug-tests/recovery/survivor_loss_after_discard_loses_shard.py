@@ -3,6 +3,7 @@
 
 Trigger:  the shard is recovered by force from storage3. The other nodes return, and the repeated command discards their replicas.
           Large RPC packets are dropped, which stalls the copy, and storage3 is lost for good. With --control, the copy completes first.
+          With --one-replica, only storage1 returns.
 Expected: after another forced recovery, INBOX or a kept Maildir has the email that all three replicas held.
 Got:      neither has it.
 Needs root, nftables and `unshare` with a network namespace.
@@ -42,9 +43,10 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(1, 2)
         cluster.force_recovery(3)
         cluster.deliver_email(ADDRESS, "after")
-        for number in (1, 2):
+        numbers = (1,) if arguments.one_replica else (1, 2)
+        for number in numbers:
             cluster.start_node(number)
-        wait_until(lambda: count_conflicts(cluster) == 2, 60, "the conflicts")
+        wait_until(lambda: count_conflicts(cluster) == len(numbers), 60, "the conflicts")
         if not arguments.control:
             drop_large_packets(cluster)
         cluster.run_command("cluster", "force-recover", "--accept-data-loss")
@@ -65,4 +67,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22400)
+    run_main(run_scenario, __doc__, 22400, lambda parser: parser.add_argument("--one-replica", action="store_true"))

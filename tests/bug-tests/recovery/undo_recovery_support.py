@@ -1,6 +1,11 @@
 """Steps that the scripts about undos across a forced recovery share."""
 
-from cluster_harness import Cluster
+import contextlib
+import signal
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster_harness import Cluster, wait_until
 
 
 def run_with_script(cluster: Cluster, source: str, *arguments: str) -> dict:
@@ -22,4 +27,23 @@ def restart_without_quorum(cluster: Cluster) -> None:
 
 
 def recover_group(cluster: Cluster, group: str, node_number: int) -> None:
-    cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", f"storage{node_number}")
+    cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy",
+                        "--group", group, "--from", f"storage{node_number}", number=node_number)
+
+
+@contextlib.contextmanager
+def recover_shard_before_catch_up(cluster: Cluster, shard: int, node_number: int) -> Iterator[None]:
+    """Recovers `shard`, and freezes the other nodes from its election to the end of the block. One must lead the coordinator."""
+    other_numbers = [number for number in cluster.list_running_nodes() if number != node_number]
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(recover_group, cluster, str(shard), node_number)
+        wait_until(lambda: f"Forcing the recovery of group shard-{shard} " in cluster.read_node_log(node_number),
+                   60, "the forced election", 0.002)
+        for number in other_numbers:
+            cluster.signal_node(number, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for number in set(other_numbers) & set(cluster.list_running_nodes()):
+                cluster.signal_node(number, signal.SIGCONT)
+        command.result()

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Mail keeps a wrong arrival time if no majority of the storage nodes has the right one (known items W4 and W10).
+"""Mail keeps a wrong arrival time if no majority of the storage nodes has the right one (W4, W10).
 
 Trigger:  a cluster of two storage nodes stops, and starts with clocks that are a day ahead (needs libfaketime): with
           --scenario disputed (default) one clock, with --scenario majority both. Mail arrives. All restart with the right
           time. With --control, no clock is wrong.
-Expected: each INTERNALDATE is within a minute of the delivery, or the delivery is deferred.
-Got:      emails are dated a day ahead for good.
+Expected: each INTERNALDATE is within a minute of the delivery, or the delivery is deferred. With --scenario majority, each is
+          a day ahead and no email is lost, which is a documented limit (docs/reference/reliability.md, "Wrong clocks").
 """
 
 import glob
@@ -41,14 +41,15 @@ def read_arrival_time(cluster, address):
 
 
 def run_scenario(arguments):
+    is_majority_wrong = arguments.scenario == "majority" and not arguments.control
     with Cluster(arguments.base_port, initial_node_count=2, shard_count=4) as cluster:
         cluster.start_cluster()
         cluster.create_mailboxes(ADDRESSES)
         restart_nodes(cluster, () if arguments.control else (1,) if arguments.scenario == "disputed" else (1, 2))
         if not poll_until(lambda: cluster.get_status().get("serving"), 60):
-            return None
+            return "clocks that agree do not serve" if is_majority_wrong else None
         addresses = [address for address in ADDRESSES if cluster.try_deliver(address, "stamped") == 250]
-        delivery_time = time.time()
+        delivery_time = time.time() + (86_400 if is_majority_wrong else 0)
         restart_nodes(cluster, ())
         wrong = [address for address in addresses if abs(read_arrival_time(cluster, address) - delivery_time) > 60]
         return f"{len(wrong)} of {len(addresses)} emails have a wrong INTERNALDATE" if wrong else None

@@ -28,7 +28,7 @@ def force_recovery(cluster, number):
 
     wait_until(is_leaderless, 120, f"storage{number} to run its replicas without a leader")
     time.sleep(2)
-    _, output = cluster.run_command("cluster", "force-recover", "--accept-data-loss")
+    _, output = cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy")
     log_progress(f"`cluster force-recover`: {output['groups']}")
 
 

@@ -61,7 +61,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/cluster/resume:
     post:
-      summary: Restart every leaderless group that has an intact majority. Nothing is lost unless a disk was restored from a copy.
+      summary: Restart every leaderless group that has an intact majority. Nothing is lost unless a disk was restored from a copy, or a missing node was the survivor of a forced recovery.
       description: Waits up to 10 seconds for the elections. It erases nothing, and may be repeated.
       responses:
         "200":
@@ -85,6 +85,7 @@ paths:
                 groups: {type: array, items: {type: string}, description: "Shard numbers or `coordinator`; default: all leaderless groups"}
                 from: {type: string, description: "The node whose replicas to use; default: for each group, the most current one"}
                 accept_data_loss: {type: boolean}
+                accept_single_copy: {type: boolean, description: "Let recovered shards, also those of an earlier request, acknowledge writes before they have a second replica"}
       responses:
         "200":
           description: OK

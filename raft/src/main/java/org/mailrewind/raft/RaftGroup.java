@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -138,8 +139,14 @@ public interface RaftGroup<A, R> {
      * Like {@link #discardConflictingHistory}, but the replica only leaves service until {@code leader} has read its whole
      * copy. If that copy is damaged, or no longer has the history of {@code leaderTerm}, the call fails and discards nothing.
      */
-    default CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
+    default CompletableFuture<Void> discardAfterVerification(
+            NodeAddress leader, long leaderTerm, DiscardSafeguard safeguard) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Returns the last entry of the {@linkplain DiscardSafeguard#KEEP_BACKUP backup} that a forced recovery would use. */
+    default Optional<LogPosition> findBackupEntry() {
+        return Optional.empty();
     }
 
     /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */

@@ -155,7 +155,18 @@ final class StorageNode {
 
         @Override
         public void prepareRecovery(ForceRecoverRequest request) {
-            host.setRecoveryComplete(request.getGroup(), request.getIsComplete());
+            host.prepareRecovery(request.getGroup(), request.getIsComplete(), request.getPrecedingFilterVersion());
+        }
+
+        @Override
+        public void setWritesDeferred(int shard, boolean isDeferred) {
+            host.setWritesDeferred(shard, isDeferred);
+        }
+
+        @Override
+        public long stop(int shard) throws IOException {
+            host.stopReplica(shard);
+            return host.getLastLogTerm(shard);
         }
 
         @Override

@@ -236,12 +236,27 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
-    /** Declares whether the forced recovery that is about to start from this node's replica loses nothing. */
-    public void setRecoveryComplete(int shard, boolean isComplete) {
+    /**
+     * Describes the forced recovery that is about to start from this node's replica.
+     *
+     * @param isComplete whether it loses nothing
+     * @param precedingFilterVersion the highest version that the coordinator has accepted, or zero if that is unknown
+     */
+    public void prepareRecovery(int shard, boolean isComplete, long precedingFilterVersion) {
         ShardReplica replica = replicas.get(shard);
         if (replica != null) {
-            replica.getGapService().setRecoveryComplete(isComplete);
+            replica.getGapService().prepareRecovery(isComplete, precedingFilterVersion);
         }
+    }
+
+    /** Makes a shard refuse clients' and operators' writes as retryable, or ends that. Its replica need not run. */
+    public void setWritesDeferred(int shard, boolean isDeferred) {
+        var _ = isDeferred ? resources.deferringShards.add(shard) : resources.deferringShards.remove(shard);
+    }
+
+    /** Returns the term of the last log entry of a stopped replica. */
+    public long getLastLogTerm(int shard) throws IOException {
+        return raftNode.getLastLogTerm(ShardAccess.getGroupId(shard));
     }
 
     /**
@@ -264,8 +279,7 @@ public final class ShardHost implements AutoCloseable {
     /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
     public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
         stopReplica(shard);
-        if (leaderGaps.isEmpty()
-                && RaftGroup.getRecoveryEpoch(raftNode.getLastLogTerm(ShardAccess.getGroupId(shard))) == 0) {
+        if (leaderGaps.isEmpty() && RaftGroup.getRecoveryEpoch(getLastLogTerm(shard)) == 0) {
             return;
         }
         try (ShardReplica replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {

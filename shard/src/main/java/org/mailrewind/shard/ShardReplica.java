@@ -96,6 +96,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
                 resources.options.clock(),
                 this::getFeatureLevel,
                 resources.availableWriteBytes);
+        proposer.deferWritesWhile(() -> resources.deferringShards.contains(shard));
         gapService = new GapService(
                 this,
                 new Proposer(

@@ -55,9 +55,15 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
 
     /** Starts a leadership in a new epoch, as a lossy forced recovery does, and applies its gap if the feature level allows. */
     public void forceRecovery() {
+        forceRecovery(0);
+    }
+
+    /** Like {@link #forceRecovery()}, after the coordinator has accepted the filter {@code precedingFilterVersion}. */
+    public void forceRecovery(long precedingFilterVersion) {
         LocalRaftGroup<?, ?> group = Objects.requireNonNull(raftNode.group);
         host.stopMaintenanceTimer();
         group.stopLeadership().join();
+        host.prepareRecovery(0, false, precedingFilterVersion);
         group.startLeadership(Epochs.createFirstTerm(group.getTerm())).join();
         host.startMaintenance();
         group.readBarrier().join();

@@ -1,7 +1,10 @@
 package org.mailrewind.store;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -22,6 +25,7 @@ import org.mailrewind.store.kv.Encoder;
  * @param renewsUidValidity whether each folder gets a new UIDVALIDITY; otherwise it skips UIDs and MODSEQs
  * @param catchUpEpoch the number of the coordinator's forced recoveries before it completed the catch-up after the gap, or
  *     {@link #PENDING_EPOCH}
+ * @param precedingFilterVersion a version that the coordinator had accepted before the gap, or zero
  */
 public record HistoryGap(
         long term,
@@ -34,7 +38,18 @@ public record HistoryGap(
         boolean renewsUidValidity,
         long skippedUidCount,
         long skippedUidValidityCount,
-        long catchUpEpoch) {
+        long catchUpEpoch,
+        long precedingFilterVersion) {
+    /** The logged part of a gap. {@code seed} decides the skips, except a {@code skippedUidValidityCount} above zero. */
+    public record Parameters(
+            long term,
+            long lastIndex,
+            long sharedPosition,
+            boolean renewsUidValidity,
+            long seed,
+            long skippedUidValidityCount,
+            long precedingFilterVersion) {}
+
     /** How much of the coordinator's lost requests the shard has received again since its last gap. Stored by name. */
     public enum CatchUpStage {
         COMPLETE,
@@ -49,27 +64,46 @@ public record HistoryGap(
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
     private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
 
-    static HistoryGap create(
-            ShardCounters counters,
-            long term,
-            long lastIndex,
-            long sharedPosition,
-            boolean renewsUidValidity,
-            long seed) {
+    /** Any instant that all replicas share would do. A recent one uses fewer of the 2^32 values. */
+    private static final Instant RENEWAL_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
+
+    static HistoryGap create(ShardCounters counters, Parameters parameters) {
         // The algorithm of Random is specified, so every replica computes the same values.
-        Random random = new Random(seed);
+        Random random = new Random(parameters.seed());
         return new HistoryGap(
-                term,
-                lastIndex,
-                sharedPosition,
+                parameters.term(),
+                parameters.lastIndex(),
+                parameters.sharedPosition(),
                 counters.position,
                 advance(counters.position, chooseSkip(random, MIN_SKIPPED_POSITION_COUNT), MessageId.MAX_POSITION),
                 counters.timeMs,
                 counters.timeMs,
-                renewsUidValidity,
+                parameters.renewsUidValidity(),
                 chooseSkip(random, MIN_SKIPPED_UID_COUNT),
-                chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT),
-                PENDING_EPOCH);
+                parameters.skippedUidValidityCount() > 0
+                        ? parameters.skippedUidValidityCount()
+                        : chooseSkip(random, MIN_SKIPPED_UID_VALIDITY_COUNT),
+                PENDING_EPOCH,
+                parameters.precedingFilterVersion());
+    }
+
+    /**
+     * Returns how many UIDVALIDITY values a renewal at {@code timeMs} skips after {@code gaps}. The count grows by one each
+     * second, so a renewal exceeds an earlier one that was lost with its survivor. Returns zero if the clock is behind.
+     */
+    public static long countSkippedUidValidities(List<HistoryGap> gaps, long timeMs) {
+        long lastRenewalMs = gaps.stream()
+                .filter(HistoryGap::renewsUidValidity)
+                .mapToLong(HistoryGap::uidValidityTimeMs)
+                .reduce(RENEWAL_ORIGIN.toEpochMilli(), Math::max);
+        return timeMs < lastRenewalMs
+                ? 0
+                : MIN_SKIPPED_UID_VALIDITY_COUNT + TimeUnit.MILLISECONDS.toSeconds(timeMs - lastRenewalMs);
+    }
+
+    /** Returns whether the coordinator is known, without any clock, to have accepted the filter {@code version} earlier. */
+    public boolean followsFilter(long version) {
+        return version > 0 && version <= precedingFilterVersion;
     }
 
     HistoryGap limitTime(long maxTimeMs) {
@@ -105,7 +139,8 @@ public record HistoryGap(
                 renewsUidValidity,
                 skippedUidCount,
                 skippedUidValidityCount,
-                newCatchUpEpoch);
+                newCatchUpEpoch,
+                precedingFilterVersion);
     }
 
     private static long chooseSkip(Random random, long minCount) {
@@ -127,7 +162,7 @@ public record HistoryGap(
         return advance(value, skippedUidValidityCount, Folder.MAX_UID);
     }
 
-    static HistoryGap decode(Decoder in) {
+    static HistoryGap decode(Decoder in, FeatureLevel level) {
         return new HistoryGap(
                 in.readVarint(),
                 in.readVarint(),
@@ -139,10 +174,11 @@ public record HistoryGap(
                 in.readBoolean(),
                 in.readVarint(),
                 in.readVarint(),
-                in.readVarint());
+                in.readVarint(),
+                level.isAtLeast(FeatureLevel.RELEASE_0_4) ? in.readVarint() : 0);
     }
 
-    void encode(Encoder out) {
+    void encode(Encoder out, FeatureLevel level) {
         out.putVarint(term)
                 .putVarint(lastIndex)
                 .putVarint(sharedPosition)
@@ -154,5 +190,8 @@ public record HistoryGap(
                 .putVarint(skippedUidCount)
                 .putVarint(skippedUidValidityCount)
                 .putVarint(catchUpEpoch);
+        if (level.isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            out.putVarint(precedingFilterVersion);
+        }
     }
 }

@@ -96,7 +96,7 @@ public final class ShardCounters {
         }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
-            counters.gaps = Stream.generate(() -> HistoryGap.decode(in))
+            counters.gaps = Stream.generate(() -> HistoryGap.decode(in, counters.featureLevel))
                     .limit(in.readInt())
                     .toList();
         }
@@ -131,7 +131,7 @@ public final class ShardCounters {
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());
-            gaps.forEach(gap -> gap.encode(out));
+            gaps.forEach(gap -> gap.encode(out, featureLevel));
         }
         return out.build();
     }

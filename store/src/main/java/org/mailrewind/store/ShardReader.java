@@ -105,8 +105,14 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
 
     /** Returns the first gap after a command that the coordinator accepted at {@code timeMs}, in {@code recoveryEpoch}. */
     public Optional<HistoryGap> findFirstGapAfter(long timeMs, long recoveryEpoch) {
+        return findFirstGapAfterFilter(Long.MAX_VALUE, timeMs, recoveryEpoch);
+    }
+
+    /** Like {@link #findFirstGapAfter}, for the command that set the filter {@code version}. */
+    public Optional<HistoryGap> findFirstGapAfterFilter(long version, long timeMs, long recoveryEpoch) {
         return listGaps().stream()
-                .filter(gap -> gap.timeMs() > timeMs || gap.isCaughtUpAfter(recoveryEpoch))
+                .filter(gap ->
+                        gap.followsFilter(version) || gap.timeMs() > timeMs || gap.isCaughtUpAfter(recoveryEpoch))
                 .findFirst();
     }
 

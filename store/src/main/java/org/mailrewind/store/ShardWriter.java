@@ -133,9 +133,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return true;
     }
 
-    /** Records a {@link HistoryGap}, whose skips {@code seed} decides. */
-    public void addGap(long term, long lastIndex, long sharedPosition, boolean renewsUidValidity, long seed) {
-        HistoryGap gap = HistoryGap.create(counters, term, lastIndex, sharedPosition, renewsUidValidity, seed);
+    public void addGap(HistoryGap.Parameters parameters) {
+        HistoryGap gap = HistoryGap.create(counters, parameters);
         counters.gaps = Stream.concat(counters.gaps.stream(), Stream.of(gap)).toList();
         counters.position = gap.endPosition();
         Arrays.fill(lastWritePositions, counters.position);
@@ -290,7 +289,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
             Encoder row = encodePosition().putString(source);
-            Optional<HistoryGap> gap = findFirstGapAfter(acceptedMs, recoveryEpoch);
+            Optional<HistoryGap> gap = findFirstGapAfterFilter(version, acceptedMs, recoveryEpoch);
             boolean isLost = counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER || gap.isPresent();
             if (isLost || undo != 0 || acceptedMs != 0) {
                 row.putVarint(undo).putVarint(acceptedMs).putVarint(recoveryEpoch);

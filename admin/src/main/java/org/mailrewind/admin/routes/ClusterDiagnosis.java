@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -42,6 +43,7 @@ final class ClusterDiagnosis {
         checkNodes();
         checkFrontends();
         checkRecoveredShards();
+        checkDeferringShards();
         checkGroups();
         survey.listNodes().forEach(this::checkReplicas);
         survey.listNodes().forEach(this::checkDiskSpace);
@@ -94,17 +96,31 @@ final class ClusterDiagnosis {
         if (Topologies.getFeatureLevel(topology).isAtLeast(FeatureLevel.RELEASE_0_3)) {
             return;
         }
-        List<Integer> shards = IntStream.range(0, topology.getShardsCount())
-                .filter(shard -> survey.findLeader(shard)
-                        .filter(leader ->
-                                Epochs.isRecoveryBetween(0, leader.report().getTerm()))
-                        .isPresent())
-                .boxed()
-                .toList();
+        List<Integer> shards = listShardsWhoseLeader(leader -> Epochs.isRecoveryBetween(0, leader.getTerm()));
         if (!shards.isEmpty()) {
             addHealthProblem("after their forced recovery, shards " + shards + " need the end of the upgrade to serve;"
                     + " restart every running node on the new release, front-ends included");
         }
+    }
+
+    private void checkDeferringShards() {
+        List<Integer> shards = listShardsWhoseLeader(ReplicaReport::getDefersWrites);
+        if (!shards.isEmpty()) {
+            addHealthProblem(
+                    "writes to " + describeGroups(shards) + " are deferred until a second replica has copied the"
+                            + " survivor of the forced recovery; start the lost nodes with empty disks or replace them, or run"
+                            + " `cluster force-recover --accept-data-loss --accept-single-copy`");
+        }
+    }
+
+    private List<Integer> listShardsWhoseLeader(Predicate<ReplicaReport> condition) {
+        return IntStream.range(0, topology.getShardsCount())
+                .filter(shard -> survey.findLeader(shard)
+                        .map(ClusterSurvey.Replica::report)
+                        .filter(condition)
+                        .isPresent())
+                .boxed()
+                .toList();
     }
 
     private void compareCoordinatorReplicas() {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,16 +23,13 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.AcceptSingleCopyRequest;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
-import org.mailrewind.coordinator.proto.NodeReport;
-import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.ResumeRequest;
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.raft.fence.Epochs;
-import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,16 +47,12 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
                     + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
                     + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+    private static final String DEFERRAL_RISK =
+            " A recovered shard defers deliveries and other writes until a second replica has copied it.";
+    private static final String SINGLE_COPY_RISK =
+            " A recovered shard acknowledges mail that only one disk holds, until a second replica has copied it.";
     private static final String UPGRADE_RISK =
             " A recovered shard serves only once the upgrade has ended, so restart every running node on the new release first.";
-
-    /** A group continues from {@code survivor}, and the replicas in {@code discarded} copy it anew. It is {@code lossy} unless the survivor provably has every acknowledged entry. */
-    private record Recovery(
-            int group,
-            ClusterSurvey.Replica survivor,
-            boolean leaderless,
-            boolean lossy,
-            List<ClusterSurvey.Replica> discarded) {}
 
     public void register(Router router) {
         router.addAction("POST", "/cluster/resume", this::resumeGroups);
@@ -142,85 +134,43 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     }
 
     private JsonNode forceRecover(Request request) throws InterruptedException {
-        Fields fields = request.readFields("groups", "from", "accept_data_loss");
+        Fields fields = request.readFields("groups", "from", "accept_data_loss", "accept_single_copy");
+        boolean acceptsSingleCopy = fields.getBoolean("accept_single_copy", false);
         ClusterSurvey survey = takeSurvey();
         List<Integer> groups = fields.getTexts("groups", backend.getShardCount() + 1).stream()
                 .map(this::parseGroup)
                 .distinct()
                 .toList();
         if (groups.isEmpty()) {
-            // A group whose replicas all answer without a failure elects a leader by itself.
             groups = Arrays.stream(Topologies.listGroups(survey.getTopology()))
-                    .filter(group -> survey.findLeader(group).isPresent()
-                            ? !listConflictingReplicas(survey, group).isEmpty()
-                            : !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group))
+                    .filter(group -> Recovery.isNeeded(survey, group, acceptsSingleCopy))
                     .boxed()
                     .toList();
         }
         List<Recovery> recoveries = groups.stream()
-                .map(group -> planRecovery(survey, group, fields.findText("from")))
+                .map(group -> Recovery.createPlan(survey, group, fields.findText("from"), acceptsSingleCopy))
                 .toList();
         if (!groups.contains(Topologies.COORDINATOR_GROUP)) {
             recoveries.stream()
                     .filter(Recovery::leaderless)
-                    .forEach(recovery -> checkPlacementCurrent(survey, recovery.group()));
+                    .forEach(recovery -> Recovery.checkPlacementCurrent(survey, recovery.group()));
         }
         boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
         if (apply) {
             recoveries.stream()
                     .filter(recovery -> recovery.leaderless() && recovery.lossy())
                     .forEach(recovery -> survey.findReport(recovery.survivor().node())
-                            .ifPresent(report -> checkSurvivorUpgraded(recovery.group(), report)));
-            recover(request, recoveries);
+                            .ifPresent(report -> Recovery.checkSurvivorUpgraded(recovery.group(), report)));
+            recover(request, recoveries, acceptsSingleCopy);
         }
         return Json.createObject()
                 .put("applied", apply)
-                .put("risk", backend.hasReachedLevel3() ? RISK : RISK + UPGRADE_RISK)
+                .put(
+                        "risk",
+                        RISK
+                                + (acceptsSingleCopy ? SINGLE_COPY_RISK : DEFERRAL_RISK)
+                                + (backend.hasReachedLevel3() ? "" : UPGRADE_RISK))
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
-    }
-
-    /**
-     * Unreachable nodes may have moved {@code shard} off the survivor. Unless the coordinator is recovered too, their topology
-     * wins when they return, and the survivor's replica is deleted.
-     */
-    static void checkPlacementCurrent(ClusterSurvey survey, int shard) {
-        if (survey.findLeader(Topologies.COORDINATOR_GROUP).isEmpty()
-                && !hasMajorityWithData(survey, Topologies.COORDINATOR_GROUP)
-                && !hasMajorityWithData(survey, shard)) {
-            String prerequisite = survey.listReplicas(Topologies.COORDINATOR_GROUP)
-                            .isEmpty()
-                    ? ". First start one of " + String.join(", ", survey.listMissingNodes(Topologies.COORDINATOR_GROUP))
-                            + ", with an empty data directory if all their disks are lost"
-                    : "";
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    "unreachable nodes may have moved " + Topologies.describeGroup(shard)
-                            + ", and their return would discard its recovered replica. Nothing was changed; start a majority"
-                            + " of the coordinator's nodes, or add `--group coordinator`" + prerequisite);
-        }
-    }
-
-    private static boolean hasMajorityWithData(ClusterSurvey survey, int group) {
-        List<ClusterSurvey.Replica> replicas = survey.listReplicas(group);
-        long nonEmptyCount = replicas.stream()
-                .map(ClusterSurvey.Replica::report)
-                .filter(report -> report.getLastLogIndex() > 0 || report.getStateIndex() > 0)
-                .count();
-        return 2 * nonEmptyCount
-                > replicas.size() + survey.listMissingNodes(group).size();
-    }
-
-    /** A shard leader of an earlier release serves without a gap. */
-    static void checkSurvivorUpgraded(int group, NodeReport survivor) {
-        if (group != Topologies.COORDINATOR_GROUP
-                && survivor.getSupportedFeatureLevel() < FeatureLevel.RELEASE_0_3.getNumber()) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    survivor.getDescription().getName()
-                            + " runs an earlier release, which would reuse the UIDs of the mail that "
-                            + Topologies.describeGroup(group)
-                            + " loses. Nothing was changed; restart that node on this release first");
-        }
     }
 
     private static ObjectNode describeRecovery(ClusterSurvey survey, Recovery recovery) {
@@ -237,84 +187,59 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         .toList()));
     }
 
-    private static List<ClusterSurvey.Replica> listConflictingReplicas(ClusterSurvey survey, int group) {
-        return survey.listReplicas(group).stream()
-                .filter(replica -> replica.report().getConflicting())
-                .toList();
-    }
-
-    private static Recovery planRecovery(ClusterSurvey survey, int group, Optional<String> nodeName) {
-        Optional<ClusterSurvey.Replica> leader = survey.findLeader(group);
-        if (leader.isEmpty()) {
-            ClusterSurvey.Replica survivor = chooseSurvivor(survey, group, nodeName);
-            return new Recovery(
-                    group,
-                    survivor,
-                    true,
-                    !isMostCurrentOfIntactMajority(
-                            survey.listReplicas(group),
-                            survey.listMissingNodes(group).size(),
-                            survivor),
-                    survey.listReplicas(group).stream()
-                            .filter(replica -> !replica.equals(survivor))
-                            .toList());
-        }
-        String name = Topologies.describeGroup(group);
-        List<ClusterSurvey.Replica> conflicting = listConflictingReplicas(survey, group);
-        if (conflicting.isEmpty()) {
-            throw new ApiException(ApiException.Code.CONFLICT, name + " has a leader and needs no forced recovery");
-        }
-        if (conflicting.stream().anyMatch(replica -> nodeName.equals(Optional.of(replica.getNodeName())))) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    name + " has a leader with another history than " + nodeName.orElseThrow()
-                            + "; stop the nodes that serve it first");
-        }
-        return new Recovery(group, leader.get(), false, true, conflicting);
-    }
-
-    static boolean isMostCurrentOfIntactMajority(
-            List<ClusterSurvey.Replica> replicas, int missingCount, ClusterSurvey.Replica survivor) {
-        long intactCount = replicas.stream()
-                .filter(replica -> !replica.isDamaged()
-                        && !replica.report().getIncomplete()
-                        && replica.report().getLastLogIndex() > 0)
-                .count();
-        // A conflict proves that another history had a leader, which may have acknowledged entries without a majority.
-        return 2 * intactCount > replicas.size() + missingCount
-                && replicas.stream().noneMatch(replica -> replica.report().getConflicting())
-                && replicas.stream().allMatch(replica -> includesLog(survivor, replica));
-    }
-
-    /** Returns whether {@code survivor} has every entry of {@code other} that can have been acknowledged. */
-    private static boolean includesLog(ClusterSurvey.Replica survivor, ClusterSurvey.Replica other) {
-        ReplicaReport own = survivor.report();
-        ReplicaReport report = other.report();
-        return !survivor.isDamaged()
-                && (report.getLastLogIndex() == 0
-                        || (!Epochs.isGapBetween(report.getLastLogTerm(), own.getLastLogTerm())
-                                && own.getLastLogIndex() >= report.getStateIndex()
-                                && new LogPosition(own.getLastLogTerm(), own.getLastLogIndex())
-                                        .isAtLeast(
-                                                new LogPosition(report.getLastLogTerm(), report.getLastLogIndex()))));
-    }
-
-    private void recover(Request request, List<Recovery> recoveries) throws InterruptedException {
+    private void recover(Request request, List<Recovery> recoveries, boolean acceptsSingleCopy)
+            throws InterruptedException {
         String detail = recoveries.stream()
                 .map(recovery -> formatGroup(recovery.group()) + " from "
                         + recovery.survivor().getNodeName())
-                .collect(Collectors.joining(", "));
+                .collect(Collectors.joining(", ", "", acceptsSingleCopy ? "; a single copy is accepted" : ""));
+        long filterVersion = fetchFilterVersion(recoveries);
         LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
         CompletableFuture.allOf(recoveries.stream()
-                        .map(recovery -> forceElection(recovery).thenCompose(term -> discardHistories(recovery, term)))
+                        .map(recovery -> forceElection(recovery, filterVersion)
+                                .thenCompose(term -> CompletableFuture.allOf(
+                                        discardHistories(recovery, term),
+                                        acceptsSingleCopy
+                                                ? acceptSingleCopy(recovery)
+                                                : CompletableFuture.completedFuture(null))))
                         .toArray(CompletableFuture[]::new))
                 .join();
 
         recordAction(request, "cluster force-recover", detail);
     }
 
+    /**
+     * Returns the highest filter version, which orders the filters and a shard's gap without a clock. If the coordinator is
+     * recovered too, its count of recoveries does that, and the result is zero.
+     */
+    private long fetchFilterVersion(List<Recovery> recoveries) throws InterruptedException {
+        List<Integer> groups = recoveries.stream()
+                .filter(Recovery::leaderless)
+                .map(Recovery::group)
+                .toList();
+        if (groups.isEmpty() || groups.contains(Topologies.COORDINATOR_GROUP)) {
+            return 0;
+        }
+        return backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS)).getFiltersList().stream()
+                .mapToLong(filter -> filter.getScript().getVersion())
+                .max()
+                .orElse(0);
+    }
+
+    private CompletableFuture<?> acceptSingleCopy(Recovery recovery) {
+        if (recovery.group() == Topologies.COORDINATOR_GROUP
+                || !(recovery.leaderless() || recovery.survivor().report().getDefersWrites())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return rpc.call(
+                Topologies.getAddress(recovery.survivor().node()),
+                NodeMethods.ACCEPT_SINGLE_COPY,
+                AcceptSingleCopyRequest.newBuilder().setShard(recovery.group()).build(),
+                Backend.SHARD_TIMEOUT);
+    }
+
     /** Completes with the term that the survivor leads. */
-    private CompletableFuture<Long> forceElection(Recovery recovery) {
+    private CompletableFuture<Long> forceElection(Recovery recovery, long filterVersion) {
         if (!recovery.leaderless()) {
             return CompletableFuture.completedFuture(
                     recovery.survivor().report().getTerm());
@@ -325,6 +250,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         ForceRecoverRequest.newBuilder()
                                 .setGroup(recovery.group())
                                 .setIsComplete(!recovery.lossy())
+                                .setPrecedingFilterVersion(filterVersion)
                                 .build(),
                         RECOVERY_TIMEOUT)
                 .thenApply(ForceRecoverResponse::getTerm);
@@ -360,7 +286,8 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     private CompletableFuture<DiscardHistoryRequest.Builder> prepareDiscard(
             Recovery recovery, ClusterSurvey.Replica replica) {
         DiscardHistoryRequest.Builder request = DiscardHistoryRequest.newBuilder()
-                .setIsComplete(recovery.leaderless() && includesLog(recovery.survivor(), replica));
+                .setIsComplete(recovery.leaderless() && Recovery.includesLog(recovery.survivor(), replica))
+                .setSafeguard(recovery.chooseSafeguard(replica));
         if (request.getIsComplete()
                 || recovery.group() == Topologies.COORDINATOR_GROUP
                 || !backend.hasReachedLevel3()) {
@@ -378,45 +305,6 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         response -> recovery.leaderless() && recovery.survivor().isDamaged()
                                 ? request
                                 : request.addAllLeaderGaps(response.getGapsList()));
-    }
-
-    /**
-     * Returns the replica of the latest epoch with the most current log, and among equals one without damage. A log that
-     * ends before another replica's state lacks committed entries, whatever its term. A term of 0 is unknown.
-     */
-    static Optional<ClusterSurvey.Replica> findMostCurrentReplica(List<ClusterSurvey.Replica> replicas) {
-        long latestTerm = replicas.stream()
-                .mapToLong(replica -> replica.report().getLastLogTerm())
-                .max()
-                .orElse(0);
-        List<ClusterSurvey.Replica> candidates = replicas.stream()
-                .filter(replica -> replica.report().getLastLogTerm() == 0
-                        || Epochs.isSameEpoch(replica.report().getLastLogTerm(), latestTerm))
-                .toList();
-        long committedIndex = candidates.stream()
-                .mapToLong(replica -> replica.report().getStateIndex())
-                .max()
-                .orElse(0);
-        return candidates.stream()
-                .max(Comparator.comparing((ClusterSurvey.Replica replica) ->
-                                replica.report().getLastLogIndex() >= committedIndex)
-                        .thenComparingLong(replica -> replica.report().getLastLogTerm())
-                        .thenComparingLong(replica -> replica.report().getLastLogIndex())
-                        .thenComparing(replica -> !replica.isDamaged()));
-    }
-
-    private static ClusterSurvey.Replica chooseSurvivor(ClusterSurvey survey, int group, Optional<String> nodeName) {
-        String name = Topologies.describeGroup(group);
-        return findMostCurrentReplica(survey.listReplicas(group).stream()
-                        .filter(replica ->
-                                nodeName.map(replica.getNodeName()::equals).orElse(true))
-                        .toList())
-                .orElseThrow(() -> new ApiException(
-                        ApiException.Code.CONFLICT,
-                        nodeName.isPresent()
-                                ? name + " has no reachable replica on " + nodeName.get()
-                                : name + " has no reachable replica; start one of "
-                                        + String.join(", ", survey.listMissingNodes(group))));
     }
 
     private int parseGroup(String text) {

@@ -207,7 +207,7 @@ final class ClusterCommands extends BaseCommand {
     @Command(
             name = "resume",
             description =
-                    "Restart each leaderless group from its intact majority. Nothing is lost unless a disk was restored from a copy.")
+                    "Restart each leaderless group from its intact majority. Nothing is lost unless a disk was restored from a copy, or a missing node was the survivor of a forced recovery.")
     int resumeGroups() throws IOException, InterruptedException {
         ObjectNode result = getClient().post(Resource.of("cluster", "resume"), Json.createObject());
         printResult(
@@ -247,7 +247,12 @@ final class ClusterCommands extends BaseCommand {
                             names = "--accept-data-loss",
                             description =
                                     "Carry it out. Without this, only show the plan, and exit with 1 unless it is empty.")
-                    boolean accepted)
+                    boolean accepted,
+            @Option(
+                            names = "--accept-single-copy",
+                            description =
+                                    "Let recovered shards acknowledge writes before they have a second replica. By default they defer them.")
+                    boolean acceptsSingleCopy)
             throws IOException, InterruptedException {
         // This also selects an upgraded node for the request, and that node checks the survivors' release.
         if (accepted
@@ -255,12 +260,15 @@ final class ClusterCommands extends BaseCommand {
                                 .getClusterStatus()
                                 .path("supported_feature_level")
                                 .asInt()
-                        < FeatureLevel.RELEASE_0_3.getNumber()) {
+                        < FeatureLevel.RELEASE_0_4.getNumber()) {
             throw new IOException(
-                    "every node that answers runs an earlier release, which would reuse the UIDs of lost mail."
+                    "every node that answers runs an earlier release, which cannot recover a shard safely."
                             + " Nothing was changed; restart the surviving nodes on this release first");
         }
         ObjectNode body = Json.createObject().put("accept_data_loss", accepted).put("from", nodeName);
+        if (acceptsSingleCopy) {
+            body.put("accept_single_copy", true);
+        }
         body.set("groups", Json.createArray(Objects.requireNonNullElse(groups, List.of())));
         ObjectNode plan = getClient().post(Resource.of("cluster", "force-recover"), body);
         printResult(

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,9 @@ import org.mailrewind.coordinator.driver.Coordinator;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
-import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
-import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 
 /** Adds the coordinator's group to a node's shard replicas, so that placement treats them alike. */
@@ -64,13 +64,19 @@ final class GroupHost implements ShardReplicas {
     }
 
     @Override
-    public void prepareRecovery(ForceRecoverRequest request) {
-        shards.prepareRecovery(request);
-    }
-
-    @Override
-    public void prepareDiscard(DiscardHistoryRequest request) {
-        shards.prepareDiscard(request);
+    public OptionalLong findUnsharedRecoveryTerm(int group) throws IOException {
+        if (group == Topologies.COORDINATOR_GROUP) {
+            return OptionalLong.empty();
+        }
+        List<Gap> leaderGaps = fetchGaps(group);
+        long leaderRecoveryCount = Math.max(
+                leaderGaps.stream()
+                        .mapToLong(gap -> Epochs.countRecoveries(gap.getTerm()))
+                        .max()
+                        .orElse(0),
+                leaderGaps.stream().mapToLong(Gap::getUnrecordedRecoveryCount).sum());
+        long term = shards.stop(group);
+        return Epochs.countRecoveries(term) > leaderRecoveryCount ? OptionalLong.of(term) : OptionalLong.empty();
     }
 
     @Override

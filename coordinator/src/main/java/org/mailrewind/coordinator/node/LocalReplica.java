@@ -11,6 +11,7 @@ import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,8 @@ final class LocalReplica {
         boolean changing = findRunningChange() != null;
         GroupStatus status = group.getStatus();
         boolean leader = group.isLeader();
+        LogPosition lastEntry =
+                group.findBackupEntry().orElse(new LogPosition(status.lastLogTerm(), status.lastLogIndex()));
         return ReplicaReport.newBuilder()
                 .setGroup(number)
                 .setLeader(leader)
@@ -92,8 +95,8 @@ final class LocalReplica {
                 .setDamaged(group.isDamaged())
                 .setIncomplete(group.isIncomplete())
                 .setConflicting(group.hasConflictingHistory())
-                .setLastLogTerm(status.lastLogTerm())
-                .setLastLogIndex(status.lastLogIndex())
+                .setLastLogTerm(lastEntry.term())
+                .setLastLogIndex(lastEntry.index())
                 .setMembershipSettled(leader && !changing && listMembers(status).equals(Set.copyOf(required)))
                 .setMemberLacksConfiguration(
                         !status.followers().stream().allMatch(GroupStatus.Follower::hasConfiguration))

@@ -1,6 +1,8 @@
 package org.mailrewind.coordinator.node;
 
 import java.time.Duration;
+import org.mailrewind.coordinator.proto.AcceptSingleCopyRequest;
+import org.mailrewind.coordinator.proto.AcceptSingleCopyResponse;
 import org.mailrewind.coordinator.proto.ClockRequest;
 import org.mailrewind.coordinator.proto.ClockResponse;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
@@ -38,6 +40,9 @@ public final class NodeMethods {
 
     public static final RpcMethod<DiscardHistoryRequest, DiscardHistoryResponse> DISCARD_HISTORY =
             RpcMethod.of("node.DiscardHistory", DiscardHistoryRequest.parser(), DiscardHistoryResponse.parser());
+
+    public static final RpcMethod<AcceptSingleCopyRequest, AcceptSingleCopyResponse> ACCEPT_SINGLE_COPY =
+            RpcMethod.of("node.AcceptSingleCopy", AcceptSingleCopyRequest.parser(), AcceptSingleCopyResponse.parser());
 
     static final RpcMethod<ClockRequest, ClockResponse> GET_CLOCK = RpcMethod.of(
                     "node.GetClock", ClockRequest.parser(), ClockResponse.parser())

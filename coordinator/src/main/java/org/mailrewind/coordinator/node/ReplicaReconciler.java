@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,10 @@ final class ReplicaReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final long CONFIRMATION_LIFETIME_MS = 3_000;
 
+    private static final String UNPLACED_CONFLICT_DESCRIPTION = "its history conflicts with the group's, which runs on"
+            + " other nodes and lacks the forced recovery from this replica; it keeps its data until"
+            + " `cluster force-recover` writes its additional mail to files";
+
     /** The coordinator's leader had nothing newer than {@code epoch} when it received a heartbeat sent at {@code timeMs}. */
     record Confirmation(long epoch, long timeMs, boolean undoRunning) {}
 
@@ -36,6 +41,10 @@ final class ReplicaReconciler {
     private final SlowNodes slowNodes;
     private final LongSupplier monotonicMs;
     private final Map<Integer, LocalReplica> replicas = new ConcurrentHashMap<>();
+    /** The last log terms of the replicas that have moved, and stay until an operator discards them. */
+    private final Map<Integer, Long> conflictingTermsByGroup = new ConcurrentHashMap<>();
+
+    private final Set<Integer> discardedGroups = ConcurrentHashMap.newKeySet();
     private volatile Confirmation confirmation = new Confirmation(0, 0, false);
     private long cleanedEpoch;
 
@@ -78,7 +87,8 @@ final class ReplicaReconciler {
                             latest.undoRunning(),
                             nowMs));
         }
-        if (cleanedEpoch != topology.getEpoch() && deleteReplicasExcept(hostedGroups, topology)) {
+        if ((cleanedEpoch != topology.getEpoch() || !discardedGroups.isEmpty())
+                && deleteReplicasExcept(hostedGroups, topology)) {
             cleanedEpoch = topology.getEpoch();
         }
     }
@@ -107,9 +117,28 @@ final class ReplicaReconciler {
     }
 
     List<ReplicaReport> createReports(Topology topology) {
-        return replicas.entrySet().stream()
-                .map(entry -> entry.getValue().createReport(listRequired(topology, entry.getKey())))
-                .toList();
+        Stream<ReplicaReport> running = replicas.entrySet().stream()
+                .map(entry -> entry.getValue().createReport(listRequired(topology, entry.getKey())));
+        Stream<ReplicaReport> unplaced = conflictingTermsByGroup.entrySet().stream()
+                .map(entry -> ReplicaReport.newBuilder()
+                        .setGroup(entry.getKey())
+                        .setLastLogTerm(entry.getValue())
+                        .setUnplaced(true)
+                        .setConflicting(true)
+                        .setRecovering(true)
+                        .setOutOfService(true)
+                        .setFailure(UNPLACED_CONFLICT_DESCRIPTION)
+                        .build());
+        return Stream.concat(running, unplaced).toList();
+    }
+
+    /** Permits the deletion of a conflicting replica that has moved. Returns false if {@code group} has none here. */
+    boolean discardUnplacedReplica(int group) {
+        boolean isConflicting = conflictingTermsByGroup.containsKey(group);
+        if (isConflicting) {
+            discardedGroups.add(group);
+        }
+        return isConflicting;
     }
 
     /** Returns the number of shards that this node leads. The coordinator's group is not a shard. */
@@ -146,6 +175,7 @@ final class ReplicaReconciler {
     }
 
     private void startReplica(Topology topology, int group) {
+        forgetConflict(group);
         boolean initial = Topologies.getPlacement(topology, group).getChangedEpoch() == Topologies.INITIAL_EPOCH;
         List<NodeAddress> initialVoters = initial ? listRequired(topology, group) : List.of();
         try {
@@ -168,14 +198,31 @@ final class ReplicaReconciler {
                 if (!isConfirmed(topology)) {
                     return false;
                 }
-                LOG.info("Deleting the replica of {}, which has moved", Topologies.describeGroup(group));
-                replicas.remove(group);
-                storage.delete(group);
+                deleteUnlessConflicting(group);
             }
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete a replica that has moved", e);
         }
+    }
+
+    private void deleteUnlessConflicting(int group) throws IOException {
+        replicas.remove(group);
+        OptionalLong conflictingTerm =
+                discardedGroups.contains(group) ? OptionalLong.empty() : storage.findUnsharedRecoveryTerm(group);
+        if (conflictingTerm.isPresent()) {
+            LOG.error("Keeping the replica of {}: {}", Topologies.describeGroup(group), UNPLACED_CONFLICT_DESCRIPTION);
+            conflictingTermsByGroup.put(group, conflictingTerm.getAsLong());
+        } else {
+            LOG.info("Deleting the replica of {}, which has moved", Topologies.describeGroup(group));
+            storage.delete(group);
+            forgetConflict(group);
+        }
+    }
+
+    private void forgetConflict(int group) {
+        conflictingTermsByGroup.remove(group);
+        discardedGroups.remove(group);
     }
 
     /** A placement on one node may come from a backup of the time before the cluster grew, which only a seed can tell. */

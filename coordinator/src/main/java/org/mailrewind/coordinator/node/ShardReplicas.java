@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.node;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
@@ -23,6 +24,19 @@ public interface ShardReplicas {
 
     /** Precedes the discard that {@code request} asks for. Any thread may call, and it does not block. */
     default void prepareDiscard(DiscardHistoryRequest request) {}
+
+    /** Makes a shard refuse its clients' writes as retryable, or ends that. It holds for later starts of the replica too. */
+    default void setWritesDeferred(int shard, boolean isDeferred) {}
+
+    /** Stops a replica if it runs, and returns the term of its last log entry. */
+    default long stop(int shard) throws IOException {
+        return 0;
+    }
+
+    /** Stops a replica that has moved, and returns its last term if it has had more forced recoveries than the leader. */
+    default OptionalLong findUnsharedRecoveryTerm(int shard) throws IOException {
+        return OptionalLong.empty();
+    }
 
     /** Precedes the deletion of a replica. The leader may lack some of its mail if either history has had a recovery. */
     default void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {}

@@ -23,15 +23,12 @@ import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
-import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
-import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.ReplicaReport;
-import org.mailrewind.coordinator.proto.ResumeResponse;
 import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.StatusResponse;
 import org.mailrewind.coordinator.proto.Topology;
@@ -40,7 +37,6 @@ import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -94,6 +90,8 @@ public final class StorageAgent implements AutoCloseable {
     private final GroupHost groupHost;
     private final boolean startedWithReplicas;
     private final ReplicaReconciler reconciler;
+    private final WriteDeferrals writeDeferrals;
+    private final RecoveryService recoveryService;
     private final Map<String, FrontendHeartbeat> frontends = new ConcurrentHashMap<>();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
     private volatile long clockOffsetMs;
@@ -146,6 +144,8 @@ public final class StorageAgent implements AutoCloseable {
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
         startedWithReplicas = !groupHost.list().isEmpty();
         reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
+        writeDeferrals = new WriteDeferrals(options.directory(), shards::setWritesDeferred);
+        recoveryService = new RecoveryService(reconciler, shards, writeDeferrals, topologyStore::get);
     }
 
     /**
@@ -188,6 +188,7 @@ public final class StorageAgent implements AutoCloseable {
     public void start() {
         clockThread.execute(this::synchronizeClockRepeatedly);
         replicaThread.repeat(RECONCILE_INTERVAL_MS, this::reconcileReplicas);
+        replicaThread.repeat(RECONCILE_INTERVAL_MS, recoveryService::endObsoleteDeferrals);
         heartbeatThread.execute(this::joinCluster);
         installationThread.repeat(RECONCILE_INTERVAL_MS, () -> installationCheck.checkTopology(getTopology()));
         discoveryThread.repeat(
@@ -267,29 +268,7 @@ public final class StorageAgent implements AutoCloseable {
                 _ -> CompletableFuture.supplyAsync(this::createStatus, Thread::startVirtualThread));
         server.register(NodeMethods.HEARTBEAT, this::answerHeartbeat);
         server.register(NodeMethods.COORDINATOR, this::answerCoordinatorRequest);
-        server.register(NodeMethods.FORCE_RECOVER, request -> {
-            RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
-            groupHost.prepareRecovery(request);
-            return group.forceRecover()
-                    .thenApply(_ -> ForceRecoverResponse.newBuilder()
-                            .setTerm(group.getTerm())
-                            .build());
-        });
-        server.register(NodeMethods.DISCARD_HISTORY, request -> {
-            groupHost.prepareDiscard(request);
-            return reconciler
-                    .getGroup(request.getGroup())
-                    .discardAfterVerification(NodeAddress.parse(request.getLeaderAddress()), request.getLeaderTerm())
-                    .thenApply(_ -> DiscardHistoryResponse.getDefaultInstance());
-        });
-        server.register(
-                NodeMethods.RESUME,
-                request -> completedFuture(ResumeResponse.newBuilder()
-                        .setRefusal(reconciler
-                                .getGroup(request.getGroup())
-                                .resumeFromMajority()
-                                .orElse(""))
-                        .build()));
+        recoveryService.registerMethods(server);
     }
 
     private void synchronizeClockRepeatedly() {
@@ -428,7 +407,11 @@ public final class StorageAgent implements AutoCloseable {
 
     private NodeReport.Builder createReport() {
         Topology topology = getTopology();
-        List<ReplicaReport> replicas = reconciler.createReports(topology);
+        List<ReplicaReport> replicas = reconciler.createReports(topology).stream()
+                .map(replica -> replica.toBuilder()
+                        .setDefersWrites(writeDeferrals.contains(replica.getGroup()))
+                        .build())
+                .toList();
         return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
                 .setDiskShortage(raft.findDiskShortage().orElse(""))

@@ -23,10 +23,13 @@ import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The deletion of a replica that has moved, and that may hold the last copy of mail that a recovery lost. */
 class GroupHostTest implements ShardReplicas {
+    private static final long RECOVERY_TERM = Epochs.createFirstTerm(0);
+
     @AutoClose
     private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
 
@@ -60,19 +63,41 @@ class GroupHostTest implements ShardReplicas {
         assertThat(calls).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void recoveryThatTheLeaderLacksIsReported(FeatureLevel clusterLevel) throws IOException {
+        level = clusterLevel;
+        ControlResponse.Builder response = ControlResponse.newBuilder();
+        assertThat(createHost(CompletableFuture.completedFuture(response.build()))
+                        .findUnsharedRecoveryTerm(0))
+                .hasValue(RECOVERY_TERM);
+
+        response.addGapsBuilder().setTerm(RECOVERY_TERM);
+        assertThat(createHost(CompletableFuture.completedFuture(response.build()))
+                        .findUnsharedRecoveryTerm(0))
+                .isEmpty();
+    }
+
+    @Override
+    public long stop(int shard) {
+        return RECOVERY_TERM;
+    }
+
     private void deleteReplica(CompletableFuture<ControlResponse> leaderResponse) throws IOException {
+        createHost(leaderResponse).delete(0);
+    }
+
+    private GroupHost createHost(CompletableFuture<ControlResponse> leaderResponse) {
         Topology topology =
                 Topology.newBuilder().setFeatureLevel(level.getNumber()).build();
         RaftNode raft = (RaftNode)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {RaftNode.class}, (_, method, _) -> {
                     throw new AssertionError("unexpected call of " + method);
                 });
-        new GroupHost(
-                        this,
-                        raft,
-                        new Coordinator.Options(
-                                scheduler, (_, _) -> leaderResponse, () -> topology, Duration.ofHours(1)))
-                .delete(0);
+        return new GroupHost(
+                this,
+                raft,
+                new Coordinator.Options(scheduler, (_, _) -> leaderResponse, () -> topology, Duration.ofHours(1)));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.mailrewind.coordinator.node.ReplicaReconciler.Confirmation;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 
 /** A node that holds two replicas, of which the topology places none on it. */
@@ -20,6 +22,7 @@ class ReplicaReconcilerTest implements ShardReplicas {
     private final Set<Integer> storedShards = new TreeSet<>(Set.of(0, 1));
     private long nowMs = 10_000;
     private long deletionMs;
+    private int recoveredShard = -1;
     private final ReplicaReconciler reconciler =
             new ReplicaReconciler(new NodeAddress("node", 1), this, new SlowNodes(() -> 0), () -> nowMs);
 
@@ -39,6 +42,26 @@ class ReplicaReconcilerTest implements ShardReplicas {
         assertThat(storedShards).containsExactly(1);
         reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
         assertThat(storedShards).isEmpty();
+    }
+
+    @Test
+    void replicaWithAnUnsharedRecoveryStaysUntilItIsDiscarded() {
+        recoveredShard = 1;
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        assertThat(storedShards).containsExactly(1);
+        assertThat(reconciler.createReports(TOPOLOGY))
+                .singleElement()
+                .matches(report -> report.getGroup() == 1 && report.getConflicting());
+
+        assertThat(reconciler.discardUnplacedReplica(1)).isTrue();
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        assertThat(storedShards).isEmpty();
+        assertThat(reconciler.createReports(TOPOLOGY)).isEmpty();
+    }
+
+    @Override
+    public OptionalLong findUnsharedRecoveryTerm(int shard) {
+        return shard == recoveredShard ? OptionalLong.of(Epochs.createFirstTerm(0)) : OptionalLong.empty();
     }
 
     private void reconcile(Confirmation confirmation) {

@@ -76,6 +76,11 @@ public final class GroupDirectory {
         storedIndexes.closeFile();
     }
 
+    /** Returns the directory for the checkpoint of a discarded history. */
+    public Path getBackupRoot() {
+        return root.resolve("discarded");
+    }
+
     public Path getCheckpointRoot() {
         return root.resolve("checkpoints");
     }
@@ -88,8 +93,11 @@ public final class GroupDirectory {
     }
 
     public Optional<Checkpoint> findLatestCheckpoint() throws IOException {
+        return findLatestCheckpoint(getCheckpointRoot());
+    }
 
-        try (Stream<Path> children = Files.list(getCheckpointRoot())) {
+    public static Optional<Checkpoint> findLatestCheckpoint(Path checkpointRoot) throws IOException {
+        try (Stream<Path> children = Files.list(checkpointRoot)) {
             return children.filter(child -> child.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
                     .map(Checkpoint::new)
                     .max(Comparator.comparingLong(Checkpoint::getIndex));

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.DiscardSafeguard;
 import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.HaltException;
 import org.mailrewind.raft.RaftException;
@@ -209,8 +210,14 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
-    public CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
-        return supervisor.discardAfterVerification(leader, leaderTerm);
+    public CompletableFuture<Void> discardAfterVerification(
+            NodeAddress leader, long leaderTerm, DiscardSafeguard safeguard) {
+        return supervisor.discardAfterVerification(leader, leaderTerm, safeguard);
+    }
+
+    @Override
+    public Optional<LogPosition> findBackupEntry() {
+        return supervisor.findBackupEntry();
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.mailrewind.raft.node;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,22 +11,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ResourceErrors;
+import org.mailrewind.raft.DiscardSafeguard;
 import org.mailrewind.raft.HaltException;
-import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.checkpoint.Checkpoint;
 import org.mailrewind.raft.checkpoint.GroupDirectory;
 import org.mailrewind.raft.concurrent.Workers;
+import org.mailrewind.raft.disk.DiskOperation;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.integrity.CommitHistory;
 import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.RecoveryAction;
-import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.membership.Membership;
-import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.recovery.DiscardOrder;
+import org.mailrewind.raft.recovery.HistoryBackup;
 import org.mailrewind.raft.recovery.PendingDiscard;
 import org.mailrewind.raft.recovery.ReplicaStorage;
 import org.mailrewind.raft.replication.Leadership;
@@ -53,10 +53,6 @@ final class ReplicaSupervisor<A, R> {
                     + " a restore, and may hold acknowledged writes that the group lacks; it keeps its data, so copy that if"
                     + " needed, then see `cluster force-recover`";
 
-    private static final Duration LEADER_PROBE_TIMEOUT = Duration.ofSeconds(10);
-
-    private record VerifiedLeader(NodeAddress address, long term) {}
-
     private final NodeContext context;
     private final String groupId;
     private final List<NodeAddress> initialVoters;
@@ -64,6 +60,7 @@ final class ReplicaSupervisor<A, R> {
     private final GroupLog log;
     private final GroupDirectory directory;
     private final ReplicaStorage storage;
+    private final HistoryBackup backup;
     private final Continuity continuity;
     private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
@@ -71,7 +68,7 @@ final class ReplicaSupervisor<A, R> {
 
     private volatile @Nullable Incarnation<A, R> incarnation;
     private volatile @Nullable PendingDiscard pendingDiscard;
-    private volatile @Nullable VerifiedLeader verifiedLeader;
+    private volatile @Nullable DiscardOrder discardOrder;
     /** The last entry of the data that is kept because of {@link RecoveryAction#KEEP_CONFLICTING_HISTORY}. */
     private volatile @Nullable LogPosition conflictingEntry;
 
@@ -100,6 +97,7 @@ final class ReplicaSupervisor<A, R> {
         this.log = log;
         this.directory = directory;
         this.storage = new ReplicaStorage(stateMachine, log, directory);
+        this.backup = new HistoryBackup(storage);
         this.continuity = new Continuity(context.runtimeRecord(), groupId);
     }
 
@@ -187,42 +185,30 @@ final class ReplicaSupervisor<A, R> {
     }
 
     /** See {@link RaftGroup#discardAfterVerification}. */
-    CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm) {
+    CompletableFuture<Void> discardAfterVerification(NodeAddress leader, long leaderTerm, DiscardSafeguard safeguard) {
         if (!conflictsWith(leaderTerm)) {
             return CompletableFuture.completedFuture(null);
         }
+        DiscardOrder order = new DiscardOrder(context, groupId, leader, leaderTerm, safeguard);
+        replaceDiscardOrder(order);
         // The replicas of the old history must not elect a leader meanwhile.
         fail(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(leader + " leads another history"));
-        return PendingDiscard.requestVerification(context, groupId, leader)
-                .thenAccept(response -> {
-                    if (!hasHistory(response, leaderTerm)) {
-                        throw new RaftException(
-                                RaftException.Reason.NOT_LEADER,
-                                leader + " has not verified an intact copy of group " + groupId);
-                    }
-                    verifiedLeader = new VerifiedLeader(leader, leaderTerm);
-                    discardConflictingHistory(leaderTerm);
-                })
-                // The discard proceeds if the caller cancels its future.
+        // The discard proceeds if the caller cancels its future.
+        return order.awaitPreconditions()
+                .thenRun(() -> discardConflictingHistory(leaderTerm))
                 .copy();
     }
 
-    private static boolean hasHistory(ProbeResponse response, long term) {
-        return response.getRunning() && Epochs.isSameEpoch(response.getTerm(), term);
+    private void replaceDiscardOrder(@Nullable DiscardOrder order) {
+        Optional.ofNullable(discardOrder).ifPresent(DiscardOrder::cancel);
+        discardOrder = order;
     }
 
-    /** A discard can wait for disk space long after the verification. Blocks. */
-    private boolean isVerifiedLeaderLost() {
-        VerifiedLeader leader = verifiedLeader;
-        ProbeRequest request = ProbeRequest.newBuilder()
-                .setGroupId(groupId)
-                .setSender(context.address().toString())
-                .build();
-        return leader != null
-                && context.client()
-                        .call(leader.address(), LibraryProtocol.PROBE, request, LEADER_PROBE_TIMEOUT)
-                        .handle((response, _) -> response == null || !hasHistory(response, leader.term()))
-                        .join();
+    /** See {@link RaftGroup#findBackupEntry}. */
+    Optional<LogPosition> findBackupEntry() {
+        return Optional.ofNullable(getRunning())
+                .filter(Incarnation::isDamaged)
+                .flatMap(running -> backup.findNeededEntry(running.node.getLastEntry(), log.getTerm()));
     }
 
     private boolean conflictsWith(long leaderTerm) {
@@ -244,10 +230,12 @@ final class ReplicaSupervisor<A, R> {
     Optional<String> findFailure() {
         Incarnation<A, R> running = getRunning();
         if (running != null) {
-            return running.findFailure();
+            return running.findFailure().map(failure -> failure + backup.describeBackup());
         }
         if (hasConflictingHistory() && !stopped) {
-            return Optional.of(CONFLICT_DESCRIPTION);
+            return Optional.ofNullable(discardOrder)
+                    .flatMap(DiscardOrder::findObstacle)
+                    .or(() -> Optional.of(CONFLICT_DESCRIPTION));
         }
         if (log.hasFailed() && !stopped) {
             return Optional.of(WriteAheadLog.FAILURE_DESCRIPTION);
@@ -299,6 +287,9 @@ final class ReplicaSupervisor<A, R> {
         if (running != null && neededAction.get() == null) {
             restartDelayTicks = ticksInState > STABLE_TICKS ? 0 : restartDelayTicks;
             lastMembership = running.node.getMembership();
+            if (!running.isDamaged()) {
+                backup.scheduleDeletion();
+            }
             return running.onTick();
         }
         PendingDiscard pending = pendingDiscard;
@@ -340,6 +331,7 @@ final class ReplicaSupervisor<A, R> {
             if (stopped) {
                 return;
             }
+            backup.load();
             storage.clearAbandonedHistory();
             if (!repairStorage()) {
                 return;
@@ -459,11 +451,12 @@ final class ReplicaSupervisor<A, R> {
                         return false;
                     }
                     storage.keepDiscardedState();
-                    if (hasEntries && isVerifiedLeaderLost()) {
-                        LOG.warn(
-                                "Group {} keeps its conflicting history: {} no longer answers",
-                                groupId,
-                                verifiedLeader);
+                    DiscardOrder order = hasEntries ? discardOrder : null;
+                    if (order != null && order.needsBackup()) {
+                        backup.create(context.address());
+                    }
+                    if (order != null && order.isLeaderLost()) {
+                        LOG.warn("Group {} keeps its conflicting history: the leader no longer answers", groupId);
                         neededAction.compareAndSet(action, RecoveryAction.KEEP_CONFLICTING_HISTORY);
                         attemptedAction = null;
                         return false;
@@ -558,6 +551,7 @@ final class ReplicaSupervisor<A, R> {
 
     /** Returns the incarnation that campaigns as the only voter, or null if the local data is unusable. Blocks. */
     synchronized @Nullable Incarnation<A, R> forceElection() throws IOException {
+        replaceDiscardOrder(null);
         if (neededAction.get() != RecoveryAction.HALT && hasConflictingHistory()) {
             directory.clearConflictingMarker();
             conflictingEntry = null;
@@ -565,22 +559,24 @@ final class ReplicaSupervisor<A, R> {
             restart();
         }
         Incarnation<A, R> running = getRunning();
-        if (!stopped && (running == null ? pendingDiscard != null : running.isStateAheadOfLog())) {
-            salvageStorage();
-            running = getRunning();
+        if (findBackupEntry().isPresent()) {
+            salvageStorage(backup::restore);
+        } else if (!stopped && (running == null ? pendingDiscard != null : running.isStateAheadOfLog())) {
+            salvageStorage(() -> storage.salvage(context.address()));
         }
+        running = getRunning();
         if (running != null) {
             running.forceElection();
         }
         return running;
     }
 
-    private void salvageStorage() {
+    private void salvageStorage(DiskOperation salvage) {
         LOG.warn("Salvaging the damaged data of group {} on {}", groupId, context.address());
         try {
             stopIncarnation();
             continuity.recordLoss();
-            storage.salvage(context.address());
+            salvage.run();
             pendingDiscard = null;
             neededAction.set(null);
             restart();
@@ -602,6 +598,7 @@ final class ReplicaSupervisor<A, R> {
             running.clearLossMarkersIfUnfenced();
         }
         stopped = true;
+        replaceDiscardOrder(null);
         restart();
     }
 }

@@ -278,11 +278,8 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
             directory.deleteCheckpoints();
         } else {
             long index = Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex());
-            writeCheckpoint(SnapshotMeta.newBuilder()
-                    .setLastIncludedIndex(index)
-                    .setLastIncludedTerm(findTerm(index))
-                    .addPeers(Membership.toPeerId(self).toString())
-                    .build());
+            writeCheckpoint(
+                    directory.getCheckpointRoot(), new LogPosition(findTerm(index), index), self, Optional.empty());
             // A peer must copy the checkpoint: applying the earlier entries would give it other rows.
             if (index + 1 < log.getFirstIndex()) {
                 log.reset(index + 1);
@@ -321,16 +318,22 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
         return staging;
     }
 
-    private void writeCheckpoint(SnapshotMeta metadata) throws IOException {
+    /** Writes the state, which ends at {@code entry}. Files that {@code previous} shares are not read again. */
+    void writeCheckpoint(Path checkpointRoot, LogPosition entry, NodeAddress soleVoter, Optional<Checkpoint> previous)
+            throws IOException {
+        SnapshotMeta metadata = SnapshotMeta.newBuilder()
+                .setLastIncludedIndex(entry.index())
+                .setLastIncludedTerm(entry.term())
+                .addPeers(Membership.toPeerId(soleVoter).toString())
+                .build();
         Path staging = directory.clearStagingDirectory();
         stateMachine.writeCheckpoint(staging).join();
-        SnapshotWriter writer =
-                new LocalSnapshotStorage(directory.getCheckpointRoot().toString(), null, new RaftOptions()).create();
+        SnapshotWriter writer = new LocalSnapshotStorage(checkpointRoot.toString(), null, new RaftOptions()).create();
         if (writer == null) {
             throw new IOException("cannot create a checkpoint in " + directory.getCheckpointRoot());
         }
 
-        Checkpoint.assemble(staging, writer, metadata, stateMachine.getAppliedIndex(), Optional.empty());
+        Checkpoint.assemble(staging, writer, metadata, stateMachine.getAppliedIndex(), previous);
         writer.saveMeta(metadata);
         writer.close();
     }

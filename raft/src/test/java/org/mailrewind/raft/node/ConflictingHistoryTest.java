@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.DiscardSafeguard;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.node.TestCluster.Node;
 
@@ -71,8 +74,9 @@ class ConflictingHistoryTest {
     private void discardAndRejoin(List<Node> conflictingNodes, String... expectedValues) {
         Node leader = cluster.waitForLeader();
         long term = leader.group.getTerm();
-        conflictingNodes.forEach(node ->
-                node.group.discardAfterVerification(leader.address, term).join());
+        conflictingNodes.forEach(node -> node.group
+                .discardAfterVerification(leader.address, term, DiscardSafeguard.NONE)
+                .join());
         cluster.changeReplicas(cluster.nodes);
         cluster.waitForValues(expectedValues);
     }
@@ -86,7 +90,7 @@ class ConflictingHistoryTest {
         long term = first.group.getTerm();
 
         assertThatThrownBy(() -> second.group
-                        .discardAfterVerification(first.address, term)
+                        .discardAfterVerification(first.address, term, DiscardSafeguard.NONE)
                         .join())
                 .hasMessageContaining("has not verified an intact copy");
 
@@ -100,7 +104,7 @@ class ConflictingHistoryTest {
         startAndWaitForConflict(second, "common");
         second.state.keepFailure = new IOException("No space left on device");
         second.group
-                .discardAfterVerification(first.address, first.group.getTerm())
+                .discardAfterVerification(first.address, first.group.getTerm(), DiscardSafeguard.NONE)
                 .join();
         waitUntil("a failed attempt", () -> second.state.keptValues != null);
         first.kill();
@@ -110,6 +114,66 @@ class ConflictingHistoryTest {
         second.group.forceRecover().join();
 
         assertThat(second.state.copyValues()).containsExactly("common");
+    }
+
+    private CompletableFuture<Void> discardForFirst(Node node, DiscardSafeguard safeguard) throws IOException {
+        startAndWaitForConflict(node, "common");
+        return node.group.discardAfterVerification(first.address, first.group.getTerm(), safeguard);
+    }
+
+    @Test
+    void lastDiscardWaitsForASecondCopy() throws IOException {
+        recoverAndAppend(first, "current");
+        discardForFirst(second, DiscardSafeguard.NONE).join();
+        CompletableFuture<Void> lastDiscard = discardForFirst(third, DiscardSafeguard.AWAIT_SECOND_COPY);
+        assertThat(lastDiscard).failsWithin(Duration.ofSeconds(2)).withThrowableOfType(TimeoutException.class);
+        assertThat(third.state.copyValues()).containsExactly("common");
+
+        cluster.changeReplicas(cluster.nodes);
+
+        cluster.waitForValues("common", "current");
+    }
+
+    @Test
+    void waitingReplicaSurvivesTheLossOfTheSurvivor() throws IOException {
+        recoverAndAppend(first, "lost");
+        CompletableFuture<Void> discard = discardForFirst(third, DiscardSafeguard.AWAIT_SECOND_COPY);
+        discardForFirst(second, DiscardSafeguard.NONE).join();
+        first.kill();
+
+        third.group.forceRecover().join();
+
+        waitUntil("the end of the order", discard::isCompletedExceptionally);
+        assertThat(third.state.copyValues()).containsExactly("common");
+    }
+
+    @Test
+    void onlyDiscardedReplicaRecoversFromItsBackup() throws IOException {
+        recoverAndAppend(first, "lost");
+        discardForFirst(second, DiscardSafeguard.KEEP_BACKUP).join();
+        waitUntil("the erasure", () -> second.group.isIncomplete());
+        first.kill();
+        second.kill();
+        second.start();
+        assertThat(second.state.copyValues()).isEmpty();
+
+        second.group.forceRecover().join();
+
+        cluster.append("later");
+        cluster.waitForValues("common", "later");
+    }
+
+    @Test
+    void backupIsDeletedOnceTheReplicaHasCaughtUp() throws IOException {
+        recoverAndAppend(first, "current");
+        discardForFirst(second, DiscardSafeguard.KEEP_BACKUP).join();
+        waitUntil("the backup", () -> second.group.findBackupEntry().isPresent());
+        Path backupFile = second.findFile("state.values");
+
+        cluster.changeReplicas(List.of(first, second));
+
+        cluster.waitForValues("common", "current");
+        waitUntil("the deletion of the backup", () -> Files.notExists(backupFile));
     }
 
     @Test

@@ -19,12 +19,14 @@ record GapCommands(ShardWriter shard) {
         boolean isRenewal = command.getRenewsUidValidity()
                 && (gaps.isEmpty() || !gaps.getLast().renewsUidValidity());
         if (isRecovery || isRenewal) {
-            shard.addGap(
+            shard.addGap(new HistoryGap.Parameters(
                     Math.max(lastTerm, command.getTerm()),
                     command.getLastIndex(),
                     command.getSharedPosition(),
                     command.getRenewsUidValidity(),
-                    command.getSeed());
+                    command.getSeed(),
+                    command.getSkippedUidValidityCount(),
+                    command.getPrecedingFilterVersion()));
         }
         if (isRecovery) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);

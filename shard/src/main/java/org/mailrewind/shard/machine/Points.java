@@ -50,9 +50,11 @@ public final class Points {
         long activationPosition =
                 shard.findFilterPosition(point.getFilterVersion()).orElse(0);
         Optional<HistoryGap> gap = point.getFilterAcceptedMs() != 0
-                ? shard.findFirstGapAfter(point.getFilterAcceptedMs(), point.getFilterRecoveryEpoch())
+                ? shard.findFirstGapAfterFilter(
+                        point.getFilterVersion(), point.getFilterAcceptedMs(), point.getFilterRecoveryEpoch())
                 : shard.findFirstFilterFrom(point.getFilterVersion())
-                        .flatMap(filter -> shard.findFirstGapAfter(filter.acceptedMs(), filter.recoveryEpoch()));
+                        .flatMap(filter -> shard.findFirstGapAfterFilter(
+                                point.getFilterVersion(), filter.acceptedMs(), filter.recoveryEpoch()));
         return gap.map(HistoryGap::endPosition).filter(position -> position <= activationPosition);
     }
 

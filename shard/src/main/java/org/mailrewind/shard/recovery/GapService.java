@@ -76,6 +76,7 @@ public final class GapService {
     private volatile List<HistoryGap> gaps = List.of();
     private volatile CatchUpStage stage = CatchUpStage.COMPLETE;
     private volatile boolean isRecoveryComplete;
+    private volatile long precedingFilterVersion;
 
     /** The disks have refused a gap that only skips identifiers, which no read can use up. */
     private volatile boolean isReadOnly;
@@ -87,8 +88,9 @@ public final class GapService {
         this.pool = pool;
     }
 
-    /** Declares whether the forced recovery that is about to start from this replica loses nothing. */
-    public void setRecoveryComplete(boolean isComplete) {
+    /** Describes the forced recovery that is about to start from this replica. One that {@code isComplete} loses nothing. */
+    public void prepareRecovery(boolean isComplete, long filterVersion) {
+        precedingFilterVersion = filterVersion;
         isRecoveryComplete = isComplete;
     }
 
@@ -180,6 +182,9 @@ public final class GapService {
                 .setLastIndex(startIndex)
                 .setSharedPosition(gapSharedPosition)
                 .setRenewsUidValidity(renewsUidValidity)
+                .setSkippedUidValidityCount(
+                        renewsUidValidity ? HistoryGap.countSkippedUidValidities(gaps, replica.getTimeMs()) : 0)
+                .setPrecedingFilterVersion(precedingFilterVersion)
                 .setSeed(ThreadLocalRandom.current().nextLong());
         return gapProposer
                 .submit(Command.newBuilder().setRecordGap(gap).build(), Proposer.Priority.READ, null)
@@ -293,7 +298,7 @@ public final class GapService {
         List<HistoryGap> laterGaps = gaps.stream()
                 .filter(gap -> gap.term() > history.getLastLogTerm())
                 .toList();
-        boolean isCovered = history.getLastLogIndex() == 0
+        boolean isCovered = (history.getLastLogTerm() == 0 && history.getLastLogIndex() == 0)
                 || (!laterGaps.isEmpty()
                         && (history.getLastLogIndex() <= laterGaps.getFirst().lastIndex()
                                 || laterGaps.stream().anyMatch(HistoryGap::renewsUidValidity)));

@@ -3,6 +3,8 @@ package org.mailrewind.shard.replica;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +39,9 @@ public final class NodeResources implements AutoCloseable {
             2, Thread.ofPlatform().name("shard-checkpoint-", 1).daemon().factory());
     /** What remains of the heap that emails and commands may use before they have applied. */
     public final AtomicLong availableWriteBytes;
+
+    /** The shards that defer writes, because a forced recovery has left them one copy. */
+    public final Set<Integer> deferringShards = ConcurrentHashMap.newKeySet();
 
     public final ClockQuorum clockQuorum;
     public final MeterRegistry registry;

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
@@ -82,6 +83,7 @@ public final class Proposer {
     private int entriesInFlight;
     private long lastEntryTimeMs;
     private boolean draining;
+    private volatile BooleanSupplier defersWrites = () -> false;
     private volatile int idSalt = generateIdSalt();
 
     /** @param nodeAvailableBytes the budget that the proposers of a node share */
@@ -105,6 +107,19 @@ public final class Proposer {
         idSalt = generateIdSalt();
     }
 
+    /** While {@code condition} holds, every write whose sender would not repeat it after a loss is refused as retryable. */
+    public void deferWritesWhile(BooleanSupplier condition) {
+        defersWrites = condition;
+    }
+
+    /** The coordinator repeats lost filters, snapshots and undos, but none of these. */
+    private static boolean isOperatorWrite(Command command) {
+        return switch (command.getControl().getOperationCase()) {
+            case CREATE_MAILBOXES, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> true;
+            default -> command.hasPurge();
+        };
+    }
+
     /** Logs a command that belongs to no client. */
     public CompletableFuture<Object> submit(Command.Builder command) {
         return submit(command.build(), Priority.ESSENTIAL, null);
@@ -116,6 +131,10 @@ public final class Proposer {
      * @param mailbox the mailbox whose hold the command obeys
      */
     public CompletableFuture<Object> submit(Command requested, Priority priority, @Nullable MailboxId mailbox) {
+        if (defersWrites.getAsBoolean() && (!priority.isAtLeast(Priority.ESSENTIAL) || isOperatorWrite(requested))) {
+            return CompletableFuture.failedFuture(new RaftException(
+                    RaftException.Reason.OVERLOADED, "the shard awaits a second replica after a forced recovery"));
+        }
         Command command;
         try {
             LogRecords.checkRequest(requested);

@@ -198,6 +198,26 @@ class ForcedRecoveryTest extends UndoFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void filterVersionOrdersAFilterAndARecoveryWithASlowClock(long version, boolean isFolderKept) {
+        shard.forceRecovery(1);
+        call(Requests.createFolder("Later").setClientAddress(CLIENT));
+        call(ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder()
+                        .setActiveFilter(directive
+                                .getActiveFilterBuilder()
+                                .setVersion(version)
+                                .setAcceptedMs(Long.MAX_VALUE))));
+        requestCatchUp(true);
+        call(Requests.createFolder("Latest").setClientAddress(CLIENT));
+
+        directive.setRewindPoint(Point.newBuilder().setFilterVersion(version).setFilterAcceptedMs(Long.MAX_VALUE));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        assertThat(hasFolder("Later")).isEqualTo(isFolderKept);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, INBOX", "0, Junk"})
     void repairReplacesAFilterFromBeforeTheRecoveryThatAwaitsItsAdoption(long repairEpoch, String expectedFolder) {
         assignFilterVersion("fileinto \"Junk\";");

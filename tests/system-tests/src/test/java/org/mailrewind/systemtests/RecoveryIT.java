@@ -1,6 +1,7 @@
 package org.mailrewind.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.systemtests.fixture.TestCluster.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -100,6 +101,39 @@ class RecoveryIT {
     }
 
     @Test
+    void survivorServesReadsAndDefersWritesUntilItHasASecondReplica() throws Exception {
+        cluster = TestCluster.start("--shards", "1", "--frontends", "1");
+        String mailbox = cluster.createMailbox();
+        cluster.deliver(mailbox, "before");
+        cluster.waitUntilHealthy();
+        Path lostDirectory = getDataDirectory("storage2");
+        killTogether("storage2", "storage3");
+        waitForProblem("the coordinator has no leader");
+        waitForProblem("shards have no leader");
+        cluster.run("cluster", "force-recover", "--accept-data-loss");
+        // The deferral must outlast a restart.
+        cluster.killNode("storage1");
+        cluster.startNode("storage1");
+        waitUntil(
+                "the survivor leads", () -> cluster.execute("cluster", "resume").exitStatus() == 0);
+
+        try (MailClient client = cluster.login(mailbox)) {
+            assertThat(client.openFolder("INBOX").getMessage(1).getContent()).isNotNull();
+        }
+        assertThatThrownBy(() -> cluster.deliver(mailbox, "deferred")).hasStackTraceContaining("451");
+
+        Files.move(lostDirectory, cluster.getDirectory().resolve("removed-disk"));
+        cluster.startNode("storage2");
+        waitUntil(
+                "the end of the deferral",
+                () -> !cluster.run("cluster", "status").toString().contains("are deferred"));
+        cluster.deliver(mailbox, "after");
+        try (MailClient client = cluster.login(mailbox)) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("before", "after");
+        }
+    }
+
+    @Test
     void returningNodesKeepTheirHistoryUntilTheOperatorDiscardsIt() throws Exception {
         cluster = TestCluster.start("--shards", "1", "--frontends", "1");
         String mailbox = cluster.createMailbox();
@@ -109,6 +143,8 @@ class RecoveryIT {
         waitForProblem("the coordinator has no leader");
         waitForProblem("shards have no leader");
         cluster.run("cluster", "force-recover", "--accept-data-loss");
+        waitForProblem("writes to shard 0 are deferred");
+        cluster.run("cluster", "force-recover", "--accept-data-loss", "--accept-single-copy");
         cluster.deliver(mailbox, "after the recovery");
         for (String name : List.of("storage2", "storage3")) {
             cluster.startNode(name);
@@ -154,14 +190,14 @@ class RecoveryIT {
             killTogether("storage1", "storage2");
             cluster.startNode("storage1");
             cluster.startNode("storage3");
-            for (List<String> source : List.of(List.of("0", "storage3"), List.of("coordinator", "storage1"))) {
+            for (List<String> source : List.of(List.of("coordinator", "storage1"), List.of("0", "storage3"))) {
                 String[] command = {"cluster", "force-recover", "--group", source.getFirst(), "--from", source.getLast()
                 };
                 waitUntil("both replicas answer", () -> {
                     String plan = cluster.execute(command).stdout();
                     return plan.contains("storage1") && plan.contains("storage3");
                 });
-                cluster.run(Stream.concat(Stream.of(command), Stream.of("--accept-data-loss"))
+                cluster.run(Stream.concat(Stream.of(command), Stream.of("--accept-data-loss", "--accept-single-copy"))
                         .toArray(String[]::new));
             }
             cluster.deliver(mailbox, "new");

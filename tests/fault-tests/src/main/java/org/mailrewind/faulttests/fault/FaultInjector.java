@@ -165,7 +165,7 @@ public final class FaultInjector {
             case OLD_DISK_ACROSS_MOVE -> restoreAcrossMove(node);
             case DAMAGE_BEFORE_REPLACEMENTS -> replacePeersOfDamagedNode(node, peers, hold);
             case DAMAGED_LOG_TAIL_WITH_RESUME -> resumeWithDamagedLogTail(node, peers);
-            case FORCED_RECOVERY -> forceRecoveryWithoutNode(node, peers, hold);
+            case LOST_DISK_WITH_RESUME -> resumeWithoutLostDisk(node, peers, hold);
             case INTERRUPTED_RECOVERY -> interruptRecovery(node);
             case FLAPPING -> flapNodes();
             case READ_ERRORS, HUNG_DISK, SLOW_DISK -> holdDiskFault(kind, node, hold);
@@ -447,16 +447,15 @@ public final class FaultInjector {
     }
 
     /** Two of a group's three voters remain, so the more current one has every acknowledged write. */
-    private void forceRecoveryWithoutNode(Node node, List<Node> peers, Runnable hold) throws IOException {
+    private void resumeWithoutLostDisk(Node node, List<Node> peers, Runnable hold) throws IOException {
         node.sendKillSignal();
         crashNodes(peers, false, node::awaitExit);
         node.getDisk().eraseData();
-        Waits.waitUntil("a plan in which only " + node + " is unreachable", () -> {
-            List<JsonNode> unreachable =
-                    admin.post("/cluster/force-recover", Map.of()).findValues("unreachable");
-            return !unreachable.isEmpty() && unreachable.stream().allMatch(names -> names.size() == 1);
-        });
-        admin.runCommand("cluster", "force-recover", "--accept-data-loss");
+        Waits.waitUntil(
+                "every group to resume",
+                () -> admin.post("/cluster/resume", Map.of())
+                        .required("refused")
+                        .isEmpty());
         hold.run();
         node.start();
     }

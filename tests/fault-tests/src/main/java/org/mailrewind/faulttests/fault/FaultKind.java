@@ -70,8 +70,8 @@ public enum FaultKind {
     DAMAGED_LOG_TAIL_WITH_RESUME(false),
     /** The target's free space falls below its reserve, but not to zero. */
     LOW_DISK(false),
-    /** All storage nodes crash, the target's disk is lost, and the operator runs {@code cluster force-recover}. */
-    FORCED_RECOVERY(false);
+    /** All storage nodes crash, the target's disk is lost, and the operator runs {@code cluster resume}. */
+    LOST_DISK_WITH_RESUME(false);
 
     private final boolean applicableToFrontend;
 

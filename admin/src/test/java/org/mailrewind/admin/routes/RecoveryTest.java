@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.DiscardHistoryRequest.Safeguard;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
@@ -23,7 +24,7 @@ import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
-class RecoveryRoutesTest {
+class RecoveryTest {
     private static ClusterSurvey.Replica createReplica(long lastTerm, long lastIndex, long stateIndex) {
         return new ClusterSurvey.Replica(
                 Node.getDefaultInstance(),
@@ -36,19 +37,26 @@ class RecoveryRoutesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoredReplicaIsNoPartOfAnIntactMajority(boolean restored) {
+    void restoredReplicaMakesTheRecoveryLossy(boolean restored) {
         ClusterSurvey.Replica survivor = createReplica(2, 10, 10);
         ClusterSurvey.Replica other = new ClusterSurvey.Replica(
                 survivor.node(),
                 survivor.report().toBuilder().setIncomplete(restored).build());
 
-        assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(List.of(survivor, other), 1, survivor))
+        assertThat(Recovery.hasEveryAcknowledgedEntry(List.of(survivor, survivor, other), 0, survivor))
                 .isEqualTo(!restored);
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false, 1", "true, true, 1", "false, true, 1", "false, true, 0", "true, false, 0"})
-    void anyConflictingReplicaMakesTheRecoveryLossy(
+    @CsvSource({
+        "false, false, 0",
+        "false, false, 1",
+        "true, true, 1",
+        "false, true, 1",
+        "false, true, 0",
+        "true, false, 0"
+    })
+    void anyConflictingOrUnreachableReplicaMakesTheRecoveryLossy(
             boolean isSurvivorConflicting, boolean isOtherConflicting, int missingCount) {
         ClusterSurvey.Replica intact = createReplica(2, 10, 10);
         ReplicaReport.Builder report = intact.report().toBuilder();
@@ -58,8 +66,8 @@ class RecoveryRoutesTest {
                 intact.node(), report.setConflicting(isOtherConflicting).build());
         List<ClusterSurvey.Replica> replicas = List.of(survivor, other, intact).subList(0, 3 - missingCount);
 
-        assertThat(RecoveryRoutes.isMostCurrentOfIntactMajority(replicas, missingCount, survivor))
-                .isEqualTo(!isSurvivorConflicting && !isOtherConflicting);
+        assertThat(Recovery.hasEveryAcknowledgedEntry(replicas, missingCount, survivor))
+                .isEqualTo(!isSurvivorConflicting && !isOtherConflicting && missingCount == 0);
     }
 
     /** Each of {@code lastLogIndexes} describes one reachable node of three, which has the coordinator and shard 0. */
@@ -92,22 +100,33 @@ class RecoveryRoutesTest {
 
     @Test
     void shardThatMayHaveMovedIsRefusedWithoutTheCoordinator() {
-        RecoveryRoutes.checkPlacementCurrent(createSurvey(true, 10), 0);
-        RecoveryRoutes.checkPlacementCurrent(createSurvey(false, 10, 10), 0);
-        for (ClusterSurvey survey : List.of(createSurvey(false, 10), createSurvey(false, 10, 0))) {
-            assertThatThrownBy(() -> RecoveryRoutes.checkPlacementCurrent(survey, 0))
+        Recovery.checkPlacementCurrent(createSurvey(true, 10), 0);
+        for (ClusterSurvey survey :
+                List.of(createSurvey(false, 10), createSurvey(false, 10, 0), createSurvey(false, 10, 10))) {
+            assertThatThrownBy(() -> Recovery.checkPlacementCurrent(survey, 0))
                     .hasMessageContaining("--group coordinator");
         }
     }
 
     @Test
+    void mostCurrentDiscardedReplicaPreservesItsData() {
+        ClusterSurvey.Replica survivor = createReplica(2, 30, 30);
+        ClusterSurvey.Replica current = createReplica(2, 20, 20);
+        ClusterSurvey.Replica stale = createReplica(2, 10, 10);
+        Recovery recovery = new Recovery(0, survivor, true, true, List.of(stale, current));
+
+        assertThat(recovery.chooseSafeguard(stale)).isEqualTo(Safeguard.SAFEGUARD_NONE);
+        assertThat(recovery.chooseSafeguard(current)).isEqualTo(Safeguard.SAFEGUARD_AWAIT_SECOND_COPY);
+        assertThat(new Recovery(0, survivor, true, true, List.of(stale)).chooseSafeguard(stale))
+                .isEqualTo(Safeguard.SAFEGUARD_KEEP_BACKUP);
+    }
+
+    @Test
     void shardSurvivorOfAnEarlierReleaseIsRefused() {
         NodeReport.Builder report = NodeReport.newBuilder();
-        RecoveryRoutes.checkSurvivorUpgraded(
-                0, report.setSupportedFeatureLevel(3).build());
-        NodeReport outdated = report.setSupportedFeatureLevel(2).build();
-        assertThatThrownBy(() -> RecoveryRoutes.checkSurvivorUpgraded(0, outdated))
-                .hasMessageContaining("earlier release");
+        Recovery.checkSurvivorUpgraded(0, report.setSupportedFeatureLevel(4).build());
+        NodeReport outdated = report.setSupportedFeatureLevel(3).build();
+        assertThatThrownBy(() -> Recovery.checkSurvivorUpgraded(0, outdated)).hasMessageContaining("earlier release");
     }
 
     @ParameterizedTest(name = "{0}")
@@ -128,10 +147,8 @@ class RecoveryRoutesTest {
         ClusterSurvey.Replica expected = createReplica(term, index, stateIndex);
         List<ClusterSurvey.Replica> replicas = List.of(expected, createReplica(otherTerm, otherIndex, otherStateIndex));
 
-        assertThat(RecoveryRoutes.findMostCurrentReplica(replicas))
-                .as(description)
-                .contains(expected);
-        assertThat(RecoveryRoutes.findMostCurrentReplica(replicas.reversed()))
+        assertThat(Recovery.findMostCurrentReplica(replicas)).as(description).contains(expected);
+        assertThat(Recovery.findMostCurrentReplica(replicas.reversed()))
                 .as(description)
                 .contains(expected);
     }
