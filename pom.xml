@@ -283,6 +283,25 @@
   </build>
 
   <profiles>
+    <!-- Tests a packaged build without writing to it, so that bin/test can run one Maven per module at once. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.resources.skip>true</maven.resources.skip>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all source and NullAway on main source. Warnings fail the build. -->
     <profile>
       <id>lint</id>

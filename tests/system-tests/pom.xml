@@ -111,4 +111,23 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The jars exist already, and the package phase would rewrite them under the other modules' tests. -->
+    <profile>
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>test</phase>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
