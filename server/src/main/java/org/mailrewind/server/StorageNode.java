@@ -38,8 +38,8 @@ import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.server.config.ScannerSettings;
 import org.mailrewind.server.config.StorageSettings;
 import org.mailrewind.shard.ShardHost;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 

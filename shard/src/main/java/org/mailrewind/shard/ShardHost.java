@@ -93,7 +93,7 @@ public final class ShardHost implements AutoCloseable {
             ShardUndo.Factory undoFactory,
             MeterRegistry registry) {
         this.raftNode = raftNode;
-        requestTimer = getRequestTimer(registry);
+        requestTimer = NodeResources.getRequestTimer(registry);
         this.undoFactory = undoFactory;
         resources = new NodeResources(options, rpcServer, rpcClient, registry);
         raftNode.setUnflushedBytesProbe(resources.engine::getUnflushedBytes);
@@ -137,13 +137,6 @@ public final class ShardHost implements AutoCloseable {
                 checkMs,
                 checkMs,
                 TimeUnit.MILLISECONDS);
-    }
-
-    /** Returns the timer of the node's mailbox requests, without long polls. */
-    public static Timer getRequestTimer(MeterRegistry registry) {
-        return Timer.builder("mailrewind.shard.request")
-                .description("Mailbox requests, from their arrival at the leader to the response")
-                .register(registry);
     }
 
     /** Starts applying {@code wrapIfWeak} to the stored password hashes of the led shards, on one background thread. */

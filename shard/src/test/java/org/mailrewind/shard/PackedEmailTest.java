@@ -35,6 +35,7 @@ import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Emails with base64 runs, from delivery to reads and filters. Each test has an inline size and a chunked one. */

@@ -18,6 +18,7 @@ import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.maintenance.PasswordHashWrapper;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 class PasswordHashWrapperTest {

@@ -13,6 +13,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 

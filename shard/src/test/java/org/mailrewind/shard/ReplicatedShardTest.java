@@ -58,6 +58,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.recovery.GapService;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.database.CopyMarker;
 import org.mailrewind.store.database.Database;

@@ -71,6 +71,7 @@ import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.sieve.SieveScript;
 

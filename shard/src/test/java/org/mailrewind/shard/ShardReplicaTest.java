@@ -49,6 +49,7 @@ import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.replica.WorkerPool;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.StorageEngine;

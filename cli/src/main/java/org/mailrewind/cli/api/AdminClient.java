@@ -100,7 +100,7 @@ public final class AdminClient {
      */
     public void waitForUpgrade(String feature) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        while (!isUpgradeFinished()) {
+        while (!hasFeatureLevel(FeatureLevel.LATEST)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new ApiException(Json.createObject()
                         .put("error", FeatureLevel.describeUpgradeRefusal(feature))
@@ -110,9 +110,9 @@ public final class AdminClient {
         }
     }
 
-    /** Returns whether the cluster has this release's feature level. */
-    public boolean isUpgradeFinished() throws IOException, InterruptedException {
-        return get(Resource.of("cluster")).path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
+    /** Returns whether the cluster has reached {@code level}. */
+    public boolean hasFeatureLevel(FeatureLevel level) throws IOException, InterruptedException {
+        return get(Resource.of("cluster")).path("feature_level").asInt() >= level.getNumber();
     }
 
     /** Receives the pages of a listing, in order. */

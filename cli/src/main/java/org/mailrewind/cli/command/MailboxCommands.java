@@ -34,6 +34,7 @@ import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.security.PasswdFile;
 import org.mailrewind.security.PasswordHashes;
@@ -113,7 +114,7 @@ final class MailboxCommands extends BaseCommand {
     /** Returns a thread-safe function from one of {@code fields} to the hash to store. It wraps each weak hash once. */
     private static UnaryOperator<String> createPasswordHasher(AdminClient client, Stream<String> fields)
             throws IOException, InterruptedException {
-        if (fields.noneMatch(PasswordHashes::isWrappable) || !client.isUpgradeFinished()) {
+        if (fields.noneMatch(PasswordHashes::isWrappable) || !client.hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
             return PasswordHashes::toStoredHash;
         }
         return PasswordHashes.createWrappingHasher();

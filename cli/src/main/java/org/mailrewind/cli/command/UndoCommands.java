@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.FeatureLevel;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -299,7 +300,7 @@ final class UndoCommands extends BaseCommand {
             }
             body.set("repair_revision", report.path("repair_revision"));
             // A node of an earlier release refuses the field.
-            if (getClient().isUpgradeFinished()) {
+            if (getClient().hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
                 addReviewedFilterVersion(body, report);
             }
         }

@@ -3,6 +3,7 @@ package org.mailrewind.shard.replica;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -91,5 +92,12 @@ public final class NodeResources implements AutoCloseable {
         digestThread.close();
         checkpointPool.close();
         engine.close();
+    }
+
+    /** Returns the timer of the node's mailbox requests, without long polls. */
+    public static Timer getRequestTimer(MeterRegistry registry) {
+        return Timer.builder("mailrewind.shard.request")
+                .description("Mailbox requests, from their arrival at the leader to the response")
+                .register(registry);
     }
 }

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.proto.Entry;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Family;
 

@@ -22,10 +22,10 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.HaltException;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.kv.Family;
 

@@ -28,7 +28,6 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.shard.CappedHeap;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;

@@ -24,7 +24,6 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftException.Reason;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;

@@ -24,7 +24,6 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;

@@ -16,7 +16,6 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.ShardContext;

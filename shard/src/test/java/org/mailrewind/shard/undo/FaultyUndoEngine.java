@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.state.UndoRows;

@@ -14,7 +14,6 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.undo.worker.UndoOptions;

@@ -32,7 +32,6 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.EmbeddedShard;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;

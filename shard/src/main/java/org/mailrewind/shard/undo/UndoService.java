@@ -1,4 +1,4 @@
-package org.mailrewind.shard;
+package org.mailrewind.shard.undo;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,7 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.shard.undo.ShardUndo;
+import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.pacing.LoadSampler;
 import org.mailrewind.shard.undo.pacing.Pacer;
@@ -45,7 +45,7 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
                 .description("The share of the undo workers that may run, given the node's load")
                 .register(registry);
         leader.scheduleWithFixedDelay(
-                new LoadSampler(pacer, ShardHost.getRequestTimer(registry)),
+                new LoadSampler(pacer, NodeResources.getRequestTimer(registry)),
                 LoadSampler.INTERVAL_MS,
                 LoadSampler.INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
