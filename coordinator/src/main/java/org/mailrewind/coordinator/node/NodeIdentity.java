@@ -10,7 +10,6 @@ import java.util.Optional;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.raft.wal.ChecksummedFiles;
-import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +21,12 @@ import org.slf4j.LoggerFactory;
 final class NodeIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
-    private final Path directory;
     private final Path file;
     private final String address;
     private volatile boolean listed;
     private boolean stored;
 
     NodeIdentity(Path directory, NodeAddress address) {
-        this.directory = directory;
         this.file = directory.resolve("address");
         this.address = address.toString();
     }
@@ -68,7 +65,6 @@ final class NodeIdentity {
         listed = true;
         try {
             ChecksummedFiles.writeContent(file, address.getBytes(UTF_8));
-            DurableFiles.sync(directory);
             stored = true;
         } catch (IOException e) {
             LOG.debug("Cannot write {}", file, e);

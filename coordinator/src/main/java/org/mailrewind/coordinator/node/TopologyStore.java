@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.mailrewind.coordinator.placement.LostPlacements;
@@ -30,7 +29,6 @@ final class TopologyStore {
     /** Precedes a topology above the first feature level. No protobuf message starts with it. */
     private static final ByteString LEVEL_MARKER = ByteString.copyFrom(new byte[] {0});
 
-    private final Path directory;
     private final Path file;
     private final NodeAddress self;
     private final Consumer<Topology> listener;
@@ -40,7 +38,6 @@ final class TopologyStore {
     /** {@code listener} receives every newer topology, starting with the stored one. */
     TopologyStore(Path directory, NodeAddress self, Consumer<Topology> listener) throws IOException {
         DurableFiles.createDirectories(directory);
-        this.directory = directory;
         this.file = directory.resolve("topology.pb");
         this.self = self;
         this.listener = listener;
@@ -117,10 +114,6 @@ final class TopologyStore {
     private void write(Topology newer) throws IOException {
         ByteString marker =
                 Topologies.getFeatureLevel(newer) == FeatureLevel.RELEASE_0_1 ? ByteString.EMPTY : LEVEL_MARKER;
-        Path temporary = file.resolveSibling(file.getFileName() + ".new");
-        ChecksummedFiles.writeContent(
-                temporary, marker.concat(newer.toByteString()).toByteArray());
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(directory);
+        ChecksummedFiles.writeContent(file, marker.concat(newer.toByteString()).toByteArray());
     }
 }

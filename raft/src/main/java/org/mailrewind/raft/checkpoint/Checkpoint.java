@@ -143,7 +143,6 @@ public record Checkpoint(Path directory) {
 
     private void writeManifest(CheckpointManifest manifest) throws IOException {
         ChecksummedFiles.writeContent(directory.resolve(MANIFEST), manifest.toByteArray());
-        DurableFiles.sync(directory);
     }
 
     public CheckpointManifest readManifest() throws IOException {

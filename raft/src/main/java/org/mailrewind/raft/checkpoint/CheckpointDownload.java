@@ -13,13 +13,11 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -305,10 +303,9 @@ public final class CheckpointDownload extends SnapshotCopier {
     private static void removeSuffix(Path file, long sizeBytes) throws IOException {
         if (Files.size(file) > sizeBytes) {
             try (InputStream longer = Files.newInputStream(file)) {
-                Files.delete(file);
-                try (OutputStream prefix = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-                    IOUtils.copyLarge(longer, prefix, 0, sizeBytes);
-                }
+                DurableFiles.replaceFile(
+                        file,
+                        (_, channel) -> IOUtils.copyLarge(longer, Channels.newOutputStream(channel), 0, sizeBytes));
             }
         }
     }
@@ -356,19 +353,14 @@ public final class CheckpointDownload extends SnapshotCopier {
         if (!target.getFileName().toString().equals(name)) {
             throw new IOException("the leader's checkpoint has the invalid file name " + name);
         }
-        try (FileChannel channel = FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        DurableFiles.<TransferException>replaceFile(target, (temporaryFile, channel) -> {
             if (name.equals(Checkpoint.MANIFEST)) {
                 source.readFile(name).writeTo(Channels.newOutputStream(channel));
             } else {
-                fetchContent(name, previous, target, channel);
+                fetchContent(name, previous, temporaryFile, channel);
             }
-            channel.force(false);
-            writer.addFile(name, remoteFiles.getFileMeta(name));
-        } finally {
-            if (writer.getFileMeta(name) == null) {
-                Files.deleteIfExists(target);
-            }
-        }
+        });
+        writer.addFile(name, remoteFiles.getFileMeta(name));
     }
 
     /** A shorter local file of the same name is copied instead of fetched, if its checksum shows that it is a prefix. */

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -39,8 +39,12 @@ public final class GroupDirectory {
         this.storedIndexes = new StoredIndexes(root.resolve("stored-indexes"));
     }
 
+    /** Also syncs the markers and checkpoint names, which an earlier process may have changed without a successful sync. */
     public void create() throws IOException {
         DurableFiles.createDirectories(getCheckpointRoot());
+        for (Path directory : List.of(getCheckpointRoot(), root, root.resolveSibling("."))) {
+            DurableFiles.sync(directory);
+        }
         FileUtils.deleteDirectory(root.resolve(VERIFICATION_DIRECTORY).toFile());
     }
 
@@ -130,15 +134,12 @@ public final class GroupDirectory {
      */
     public synchronized void markRolledBack(LogPosition discardedEntry) throws IOException {
         LogPosition position = discardedEntry.max(readDiscardedEntry());
-        Path temporary = root.resolve("rolled-back.new");
         ChecksummedFiles.writeContent(
-                temporary,
+                getRollbackMarker(),
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(position.term())
                         .putLong(position.index())
                         .array());
-        Files.move(temporary, getRollbackMarker(), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(root);
     }
 
     /** Returns the highest position passed to {@link #markRolledBack}. The marker of release 0.1.0 holds none. */

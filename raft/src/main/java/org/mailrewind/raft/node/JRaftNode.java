@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
@@ -65,6 +66,7 @@ public final class JRaftNode implements RaftNode {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
     static {
+        ResourceErrors.disableMessageTranslation();
         LibrarySetup.initialize();
     }
 

@@ -2,6 +2,7 @@ package org.mailrewind.raft.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -10,9 +11,13 @@ import java.util.Optional;
 public final class ChecksummedFiles {
     private ChecksummedFiles() {}
 
-    /** Writes and syncs {@code file}. The caller syncs its directory. */
+    /** Creates or replaces {@code file}, atomically and durably. */
     public static void writeContent(Path file, byte[] content) throws IOException {
-        DurableFiles.sync(Files.write(file, prependChecksum(content).array()));
+        DurableFiles.replaceFile(
+                file,
+                (_, channel) -> Channels.newOutputStream(channel)
+                        .write(prependChecksum(content).array()));
+        DurableFiles.sync(file.resolveSibling("."));
     }
 
     /** Returns the bytes of a file that holds {@code content}. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** File operations that survive a power loss. */
@@ -24,6 +25,31 @@ public final class DurableFiles {
             createDirectories(parent);
             Files.createDirectories(directory);
             sync(parent);
+        }
+    }
+
+    /** Writes a file's content, and may fail with an {@code E}. */
+    @FunctionalInterface
+    public interface ContentWriter<E extends Exception> {
+        void writeContent(Path temporaryFile, FileChannel channel) throws IOException, E;
+    }
+
+    /**
+     * Creates or replaces {@code file} atomically. It gets its name only after a successful sync, so no later process
+     * finds content there that exists only in the page cache. The caller syncs the directory.
+     */
+    public static <E extends Exception> void replaceFile(Path file, ContentWriter<E> writer) throws IOException, E {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+        try (FileChannel channel = FileChannel.open(
+                temporaryFile,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE)) {
+            writer.writeContent(temporaryFile, channel);
+            channel.force(true);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
         }
     }
 }

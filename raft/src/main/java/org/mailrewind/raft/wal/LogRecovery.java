@@ -20,6 +20,9 @@ import org.mailrewind.raft.wal.GroupIndex.Location;
  *
  * <p>An invalid record is damage if a later record or the {@link SyncedPosition} shows that it was synced, and a torn
  * tail otherwise. The log is cut there in both cases, so what remains is always a state that the disk once had.
+ *
+ * <p>A valid record after the synced position may exist only in the page cache, so it is written again. That concerns
+ * only the last segment, sealed or not, because a segment is synced before its successor is created.
  */
 final class LogRecovery {
     final Deque<Segment> segments = new ArrayDeque<>();
@@ -63,6 +66,7 @@ final class LogRecovery {
             quarantineTail(sequences, sequence);
         }
         if (!segments.isEmpty() && segments.getLast().sequence == sequence) {
+            segments.getLast().rewriteRange(synced.sequence() == sequence ? synced.offset() : 0, endOffset);
             ByteBuffer seal = ByteBuffer.allocate(LogRecord.SEAL.getSizeBytes());
             LogRecord.SEAL.writeTo(seal, segments.getLast().salt, 0);
             segments.getLast().write(seal.flip(), endOffset);

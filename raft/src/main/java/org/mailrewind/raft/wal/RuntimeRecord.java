@@ -135,7 +135,6 @@ public final class RuntimeRecord implements Closeable {
     private static String createId(Path idFile) throws IOException {
         String id = UUID.randomUUID().toString();
         ChecksummedFiles.writeContent(idFile, id.getBytes(US_ASCII));
-        DurableFiles.sync(idFile.resolveSibling("."));
         return id;
     }
 

@@ -17,7 +17,7 @@ final class Segment implements Closeable {
     /** "MRW" and the format version. */
     private static final int FORMAT = 0x4D525701;
 
-    private static final int ERASE_STEP_BYTES = 64 << 10;
+    private static final int STEP_BYTES = 64 << 10;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     final long sequence;
@@ -90,6 +90,18 @@ final class Segment implements Closeable {
         }
     }
 
+    /**
+     * Writes the bytes from {@code startOffset} to {@code endOffset} exclusive again, so that the next sync covers them.
+     * Linux marks the pages of a failed write-back clean, and reports the failure to no later process.
+     */
+    void rewriteRange(int startOffset, int endOffset) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(STEP_BYTES);
+        for (int offset = startOffset; offset < endOffset; offset += STEP_BYTES) {
+            read(bytes.clear().limit(Math.min(STEP_BYTES, endOffset - offset)), offset);
+            write(bytes.flip(), offset);
+        }
+    }
+
     /** Returns the entry at {@code offset}, which must be entry {@code index} of its group. */
     LogRecord readEntry(String groupId, long index, int offset, int size) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(size);
@@ -124,9 +136,9 @@ final class Segment implements Closeable {
         if (unerasedOffset == 0) {
             return;
         }
-        ByteBuffer bytes = ByteBuffer.allocate(ERASE_STEP_BYTES);
-        ByteBuffer zeros = ByteBuffer.allocate(ERASE_STEP_BYTES);
-        for (int offset = unerasedOffset; offset < channel.size(); offset += ERASE_STEP_BYTES) {
+        ByteBuffer bytes = ByteBuffer.allocate(STEP_BYTES);
+        ByteBuffer zeros = ByteBuffer.allocate(STEP_BYTES);
+        for (int offset = unerasedOffset; offset < channel.size(); offset += STEP_BYTES) {
             read(bytes.clear(), offset);
             if (!bytes.flip().equals(zeros.clear().limit(bytes.limit()))) {
                 write(zeros, offset);

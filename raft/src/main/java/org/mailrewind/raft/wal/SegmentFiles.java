@@ -89,7 +89,17 @@ final class SegmentFiles {
             for (long missing = Math.min(maxBytes, segmentBytes - size); missing > 0; ) {
                 missing -= channel.write(zeros.clear().limit((int) Math.min(missing, ZERO_FILL_BYTES)));
             }
+            syncSpare(channel);
+        }
+    }
+
+    private void syncSpare(FileChannel channel) throws IOException {
+        try {
             channel.force(false);
+        } catch (IOException e) {
+            // The file's size would count blocks that the disk has not allocated.
+            Files.delete(spare);
+            throw e;
         }
     }
 

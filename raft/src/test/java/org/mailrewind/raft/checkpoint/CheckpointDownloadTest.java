@@ -57,6 +57,7 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
     private final List<String> events = new CopyOnWriteArrayList<>();
     private final List<String> requestedFiles = new CopyOnWriteArrayList<>();
     private final List<Long> requestedOffsets = new CopyOnWriteArrayList<>();
+    private final List<String> prematurelyNamedFiles = new CopyOnWriteArrayList<>();
     private CheckpointDownload.Storage leader;
     private CheckpointDownload.Storage follower;
 
@@ -332,6 +333,15 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
         assertHoldsFiles(download(Integer.MAX_VALUE), "state.a", "state.b");
     }
 
+    /** After a crash, the next download adopts a file by its name and checksum, which the page cache can satisfy. */
+    @Test
+    void fileGetsItsNameOnlyAfterItsSync() throws Exception {
+        writeCheckpoint(1, "state.a");
+
+        assertHoldsFiles(download(Integer.MAX_VALUE), "state.a");
+        assertThat(prematurelyNamedFiles).isEmpty();
+    }
+
     @Test
     void removesKeptFilesIfTheRestCannotFit() throws Exception {
         writeCheckpoint(1, "state.a", "state.b", "state.c");
@@ -406,6 +416,9 @@ class CheckpointDownloadTest implements CheckpointDownload.Listener {
                 if (request.getFilename().startsWith("state.")) {
                     requestedFiles.add(request.getFilename());
                     requestedOffsets.add(request.getOffset());
+                    if (Files.exists(root.resolve("follower/checkpoints/temp").resolve(request.getFilename()))) {
+                        prematurelyNamedFiles.add(request.getFilename());
+                    }
                 }
                 done.setResponse((GetFileResponse) FileService.getInstance().handleGetFile(request, null));
                 done.run(

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -291,5 +292,60 @@ class WriteAheadLogTest {
             }
         }
         assertThat(damageReports).isEmpty();
+    }
+
+    /** After a failed sync the records may be in clean pages of the page cache, which no later sync writes. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 0"})
+    void recoveryWritesTheUnsyncedRecordsAgain(boolean isSealed, long syncedSequence) throws IOException {
+        String value = "x".repeat(5000);
+        append("a", value);
+        if (isSealed) {
+            reopenLog();
+            Files.delete(listFiles(".wal").getLast());
+        }
+        LogRecovery recovery = new LogRecovery(
+                new SegmentFiles(directory, SEGMENT_BYTES), (description, _) -> damageReports.add(description));
+        long startBytes = countBytesWrittenByThread();
+
+        recovery.run(new SyncedPosition(syncedSequence, syncedSequence == 0 ? 8000 : Segment.HEADER_BYTES));
+
+        assertThat(countBytesWrittenByThread() - startBytes).isGreaterThan(value.length());
+        assertThat(damageReports).isEmpty();
+        recovery.segments.getLast().close();
+    }
+
+    private static long countBytesWrittenByThread() throws IOException {
+        return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
+                .filter(line -> line.startsWith("wchar: "))
+                .mapToLong(line -> Long.parseLong(line.replace("wchar: ", "")))
+                .sum();
+    }
+
+    @Test
+    void spareFileIsNotUsedAfterItsSyncHasFailed(@TempDir Path otherDirectory) throws IOException {
+        Path spare = createUnsyncableFile(otherDirectory.resolve("spare"));
+
+        assertThatThrownBy(new SegmentFiles(otherDirectory, SEGMENT_BYTES)::fillSpare)
+                .isInstanceOf(IOException.class);
+
+        assertThat(spare).doesNotExist();
+    }
+
+    @Test
+    void checksummedFileKeepsItsContentUnlessTheNewOneIsSynced() throws IOException {
+        Path file = directory.resolve("marker");
+        ChecksummedFiles.writeContent(file, new byte[] {1});
+        createUnsyncableFile(directory.resolve("marker.new"));
+
+        assertThatThrownBy(() -> ChecksummedFiles.writeContent(file, new byte[] {2}))
+                .isInstanceOf(IOException.class);
+
+        assertThat(ChecksummedFiles.readContent(file)).contains(ByteBuffer.wrap(new byte[] {1}));
+    }
+
+    /** The null device accepts writes, and fails each sync. */
+    private static Path createUnsyncableFile(Path path) throws IOException {
+        return Files.createSymbolicLink(path, Path.of("/dev/null"));
     }
 }

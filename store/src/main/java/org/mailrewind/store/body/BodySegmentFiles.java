@@ -19,6 +19,8 @@ import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.StorageFiles;
 import org.mailrewind.store.kv.ValuePointer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segment files in one directory. A file is a concatenation of values, and only grows. Thread-safe.
@@ -27,7 +29,9 @@ import org.mailrewind.store.kv.ValuePointer;
  * would close.
  */
 public final class BodySegmentFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(BodySegmentFiles.class);
     private static final String SUFFIX = ".segment";
+    private static final String SYNC_FAILURE_MARKER = "sync-failed";
 
     /** Steady write-back keeps the sync before a flush from delaying the log's. */
     private static final int BYTES_PER_SYNC = 4 << 20;
@@ -43,6 +47,9 @@ public final class BodySegmentFiles {
     public BodySegmentFiles(Path directory, Executor syncExecutor) {
         this.directory = directory;
         this.syncExecutor = syncExecutor;
+        if (Files.exists(directory.resolve(SYNC_FAILURE_MARKER))) {
+            syncFailure = new IOException("a sync failed before the database was opened");
+        }
     }
 
     public static String getFileName(long segmentNumber) {
@@ -114,9 +121,17 @@ public final class BodySegmentFiles {
             throw new IllegalArgumentException("the " + value.length + " bytes are not the value of " + pointer);
         }
         Path path = getPath(pointer.segmentNumber());
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            byte[] damagedValue =
+                    Channels.newInputStream(channel.position(pointer.offset())).readNBytes(value.length);
             Channels.newOutputStream(channel.position(pointer.offset())).write(value);
-            channel.force(false);
+            try {
+                channel.force(false);
+            } catch (IOException e) {
+                // Otherwise the page cache would hide the damage on disk from the scrub.
+                Channels.newOutputStream(channel.position(pointer.offset())).write(damagedValue);
+                throw e;
+            }
         } catch (IOException e) {
             throw StorageException.of(path, e);
         }
@@ -147,6 +162,21 @@ public final class BodySegmentFiles {
             } catch (IOException e) {
                 syncFailure = e;
             }
+            if (syncFailure != null) {
+                markSyncFailure();
+            }
+        }
+    }
+
+    /**
+     * Tells the next process that flushed rows may point to values that are only in the page cache. A flush cannot be
+     * vetoed, but it follows a call of this method and syncs the same directory, which makes the marker durable too.
+     */
+    private void markSyncFailure() {
+        try {
+            Files.write(directory.resolve(SYNC_FAILURE_MARKER), new byte[0]);
+        } catch (IOException e) {
+            LOG.error("Cannot record the failed sync in {}; trying again before the next flush", directory, e);
         }
     }
 

@@ -61,6 +61,8 @@ public final class Database implements AutoCloseable {
                 .max()
                 .orElse(FIRST_GENERATION_NUMBER);
         Path current = directory.resolve(Long.toString(generationNumber));
+        // The previous process may have renamed the current generation into place without a successful sync.
+        StorageFiles.sync(directory);
         for (Path entry : entries) {
             if (!entry.equals(current)) {
                 deleteRecursively(entry);

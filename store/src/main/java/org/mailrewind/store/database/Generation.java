@@ -80,12 +80,13 @@ final class Generation {
         });
     }
 
-    /** Passes a missing or truncated segment file to {@code segmentFailureHandler}, and opens unless that throws. */
+    /** Passes a missing, truncated or unsynced segment file to {@code segmentFailureHandler}, and opens unless that throws. */
     Generation(StorageEngine engine, Path directory, Consumer<StorageException> segmentFailureHandler) {
         this(engine, directory, false);
         try (Snapshot rows = new Snapshot(this, true)) {
             List<BodySegment> segments = BodySegmentTable.listSegments(rows);
             try {
+                segmentFiles.checkSyncsSucceeded();
                 segmentFiles.checkSizes(segments);
             } catch (StorageException e) {
                 segmentFailureHandler.accept(e);

@@ -11,6 +11,7 @@ import java.util.Properties;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.StorageException;
 import org.rocksdb.AbstractNativeReference;
@@ -65,6 +66,7 @@ public final class StorageEngine implements AutoCloseable {
      * @param backgroundThreadCount the most flushes, and the most compactions, that run at once in the process
      */
     public StorageEngine(long memoryBytes, int backgroundThreadCount) {
+        ResourceErrors.disableMessageTranslation();
         NativeLibrary.loadLibrary();
         // The other half of the descriptors is for sockets, the Raft log and the files that compactions write.
         long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)

@@ -14,7 +14,7 @@ public final class StorageException extends RuntimeException {
 
     /**
      * The Java binding does not expose errno, so only the text tells damage from a lack of space or file descriptors: a
-     * failed read of an open file, ENOENT, EIO, EUCLEAN and EBADMSG.
+     * failed read of an open file, ENOENT, EIO, EUCLEAN and EBADMSG. {@link StorageEngine} has disabled its translation.
      */
     private static final List<String> DAMAGE_MESSAGES = List.of(
             "While pread",

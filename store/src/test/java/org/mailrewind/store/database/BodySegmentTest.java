@@ -404,4 +404,40 @@ class BodySegmentTest {
                         .findSegmentToReclaim())
                 .isNotNull();
     }
+
+    /** The null device fails each sync. The file that replaces it stands for values that only the page cache holds. */
+    @Test
+    void failedSyncIsReportedAfterARestartUntilTheRowsAreReplaced() throws IOException {
+        Path segment;
+        try (Replica replica = new Replica("replica", null)) {
+            segment = Files.createSymbolicLink(replica.getGeneration().resolve("1.segment"), Path.of("/dev/null"));
+            replica.putValues(0, 1);
+        }
+        Files.delete(segment);
+        Files.write(segment, createValue(0, VALUE_BYTES));
+
+        try (Database database = new Database(engine, directory.resolve("replica"))) {
+            assertThat(database.findOpenFailure()).isPresent();
+            assertThatThrownBy(() -> database.writeCheckpoint(directory.resolve("checkpoint")))
+                    .isInstanceOf(StorageException.class);
+            database.clear();
+        }
+        try (Database database = new Database(engine, directory.resolve("replica"))) {
+            assertThat(database.findOpenFailure()).isEmpty();
+        }
+    }
+
+    /** A MANIFEST whose sync has failed is therefore never extended, nor needed after the next start. */
+    @Test
+    void rocksDbWritesANewManifestAtEachOpen() throws IOException {
+        Path current = directory.resolve("replica/1/CURRENT");
+        try (Replica replica = new Replica("replica", null)) {
+            replica.putValues(0, 1);
+        }
+        String previousManifest = Files.readString(current);
+
+        try (var _ = new Replica("replica", null)) {
+            assertThat(Files.readString(current)).isNotEqualTo(previousManifest);
+        }
+    }
 }
