@@ -4,6 +4,8 @@
 Trigger:  the only node is backed up. The cluster grows to three nodes and receives mail. storage1 is restored together with
           its configuration. online: its machine reboots, and the others keep running. same-boot: the others are down.
           cold-start: its machine reboots, and the others are down. With --control, nothing is restored.
+          marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
+          command. This is the documented limit: it equals a power failure, so the old data must serve.
 Expected: storage1 leads no shard until it has caught up.
 Got:      it leads its own history.
 """
@@ -36,7 +38,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(1)
         if not arguments.control:
-            cluster.restore_data_directory(1, cluster.directory / "backup")
+            cluster.restore_data_directory(1, cluster.directory / "backup", arguments.scenario)
             cluster.seed_numbers = [1]
         cluster.start_node(1)
         wait_until(lambda: cluster.get_readiness(1), 60, "the admin port of storage1")
@@ -49,6 +51,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             inbox = cluster.try_read_inbox(ADDRESS) if arguments.scenario == "online" else None
             return inbox is not None and "after-growth" not in inbox.values()
 
+        if arguments.scenario == "block-level" and not arguments.control:
+            return None if poll_until(is_serving_alone, 60) else "a cluster of one node needs an operator after a reboot"
         if poll_until(lambda: is_serving_alone() or read_old_mailbox(), 15, 0.05):
             return "storage1 serves its old history as a cluster of one node"
         if arguments.scenario == "online":
@@ -58,4 +62,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "online", "cold-start"), default="same-boot"))
+        "--scenario", choices=("same-boot", "online", "cold-start", "marked", "block-level"), default="same-boot"))

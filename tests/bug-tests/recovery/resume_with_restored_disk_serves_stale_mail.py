@@ -4,6 +4,8 @@
 Trigger:  storage2 is backed up. storage3 is killed, and the other two acknowledge an email and are killed. storage2 is
           restored, and starts with storage3. The operator runs `cluster resume`. With --control, nothing is restored.
           rebooted: its machine also reboots. witnessed: the same, but storage3 has seen an email that the copy lacks.
+          marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
+          command. This is the documented limit: it equals a power failure, so the old data must serve.
 Expected: the command refuses, or the email is served.
 Got:      the email is missing. Only storage1, which is down, has it.
 """
@@ -34,10 +36,13 @@ def run_scenario(arguments):
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(2)
         if not arguments.control:
-            cluster.restore_data_directory(2, cluster.directory / "backup")
+            cluster.restore_data_directory(2, cluster.directory / "backup", arguments.scenario)
         cluster.start_node(2)
         cluster.start_node(3)
         cluster.wait_until_leaderless(2, 3)
+        if arguments.scenario == "block-level" and not arguments.control:
+            serves_copy = cluster.resume_cluster() and set(cluster.read_inbox(ADDRESS).values()) == {"first"}
+            return None if serves_copy else "the shard does not resume from the copy"
         if cluster.resume_cluster() and "without-storage3" not in cluster.read_inbox(ADDRESS).values():
             return "the resumed shard lacks an acknowledged email"
         return None
@@ -45,4 +50,4 @@ def run_scenario(arguments):
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "rebooted", "witnessed"), default="same-boot"))
+        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level"), default="same-boot"))

@@ -4,6 +4,8 @@
 Trigger:  storage1 and storage2 are backed up. storage3 is killed, and the other two acknowledge 5 emails. Both are killed
           and restored. All three start. With --control, only storage2 is restored.
           rebooted: their machines also reboot. witnessed: the same, but storage3 has seen an email that the copies lack.
+          marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
+          command. This is the documented limit: it equals a power failure, so the old data must serve.
 Expected: the emails stay, or the shard waits for an operator.
 Got:      the shard serves the old mailbox.
 """
@@ -35,14 +37,16 @@ def run_scenario(arguments):
         for number in numbers:
             if arguments.scenario != "same-boot":
                 cluster.simulate_reboot(number)
-            cluster.restore_data_directory(number, cluster.directory / f"backup{number}")
+            cluster.restore_data_directory(number, cluster.directory / f"backup{number}", arguments.scenario)
         for number in (1, 2, 3):
             cluster.start_node(number)
         inbox = poll_until(lambda: cluster.try_read_inbox(ADDRESS), 45, 1)
         missing = acknowledged - set(inbox.values()) if inbox else set()
+        if arguments.scenario == "block-level" and not arguments.control:
+            return None if inbox and set(inbox.values()) == {"first"} else f"the shard does not serve the copies: {inbox}"
         return f"{len(missing)} acknowledged emails are lost: {cluster.describe_status()}" if missing else None
 
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "rebooted", "witnessed"), default="same-boot"))
+        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level"), default="same-boot"))

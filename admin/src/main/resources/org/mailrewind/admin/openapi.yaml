@@ -628,6 +628,7 @@ components:
               replicas: {type: integer}
               leaders: {type: integer}
               leader_shards: {type: array, items: {type: integer}}
+              scrub_age_seconds: {type: [integer, "null"], description: The longest time since a replica's last complete scrub. Null if a replica has had none.}
               clock_offset_ms: {type: integer, description: Relative to the cluster's time}
               client_latency: {properties: {requests: {type: integer}, p50_ms: {type: number}, p99_ms: {type: number}, max_ms: {type: number}}}
     Mailbox:

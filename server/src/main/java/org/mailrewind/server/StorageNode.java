@@ -2,11 +2,13 @@ package org.mailrewind.server;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.admin.AdminServer;
@@ -107,8 +109,9 @@ final class StorageNode {
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {
-        RaftSettings defaults =
-                RaftSettings.defaults(configuration.dataDirectory().resolve("raft"));
+        RaftSettings defaults = RaftSettings.defaults(new DataDirectory(configuration.dataDirectory())
+                .getRaftDirectory()
+                .root());
         StorageSettings storage = configuration.storage();
         return new RaftSettings(
                 defaults.directory(),
@@ -187,6 +190,11 @@ final class StorageNode {
         @Override
         public Set<Integer> list() throws IOException {
             return host.listStoredShards();
+        }
+
+        @Override
+        public Optional<Duration> findScrubAge() {
+            return host.findScrubAge();
         }
 
         @Override

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -307,6 +309,11 @@ public final class ShardHost implements AutoCloseable {
                         resources.alerts.listRecentAlerts().stream(),
                         new KeptData(resources.options.dataDirectory()).findWarning().stream())
                 .toList();
+    }
+
+    /** See {@link Scrubber#findOldestPassAge}. */
+    public Optional<Duration> findScrubAge() {
+        return Scrubber.findOldestPassAge(replicas.values());
     }
 
     /** Returns the recent alerts, and the present warnings about retention. */

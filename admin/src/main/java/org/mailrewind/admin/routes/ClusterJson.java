@@ -90,6 +90,12 @@ final class ClusterJson {
                 .put("rpc_port", Topologies.getAddress(node).port())
                 .put("coordinator", isCoordinatorHost(node))
                 .put("clock_offset_ms", survey.getClockOffsetMs(node))
+                .put(
+                        "scrub_age_seconds",
+                        survey.findReport(node)
+                                .filter(NodeReport::hasScrubAgeSeconds)
+                                .map(NodeReport::getScrubAgeSeconds)
+                                .orElse(null))
                 .put("replicas", replicaCounts.getOrDefault(node.getId(), 0))
                 .put("leaders", leaderShards.size())
                 .set("leader_shards", Json.toArray(leaderShards));

@@ -333,7 +333,8 @@ final class ClusterCommands extends BaseCommand {
                         "rpc_address",
                         "admin_port",
                         "replicas",
-                        "leaders")
+                        "leaders",
+                        "scrub_age_seconds")
                 + formatSection(
                         "Front-ends",
                         selectNodes(status, "frontend"),

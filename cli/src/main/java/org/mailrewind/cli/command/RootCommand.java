@@ -42,6 +42,7 @@ public final class RootCommand {
             DemoCommand.class,
             ClusterCommands.class,
             ServerCommand.class,
+            DiskCommands.class,
             MailboxCommands.class,
             AliasCommands.class,
             FilterCommands.class,

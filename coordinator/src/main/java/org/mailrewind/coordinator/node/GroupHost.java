@@ -116,6 +116,11 @@ final class GroupHost implements ShardReplicas {
     }
 
     @Override
+    public Optional<Duration> findScrubAge() {
+        return shards.findScrubAge();
+    }
+
+    @Override
     public List<String> listWarnings() {
         return shards.listWarnings();
     }

@@ -1,7 +1,9 @@
 package org.mailrewind.coordinator.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.mailrewind.client.proto.Gap;
@@ -46,6 +48,11 @@ public interface ShardReplicas {
 
     /** Returns the shards that have data on this node, running or not. */
     Set<Integer> list() throws IOException;
+
+    /** Returns the longest time since a replica's last complete scrub, or nothing if a replica has had none. */
+    default Optional<Duration> findScrubAge() {
+        return Optional.empty();
+    }
 
     /** Returns warnings for {@code cluster status}. Any thread may call, and it does not block. */
     default List<String> listWarnings() {

@@ -26,6 +26,7 @@ public final class GroupDirectory {
     private static final String VERIFICATION_DIRECTORY = "verifying";
     private static final String STARTED_EMPTY_MARKER = "started-empty";
     private static final String RESTORED_MARKER = "restored";
+    private static final String COPIED_MARKER = "copied";
     private static final String DIVERGED_MARKER = "diverged";
     private static final String CONFLICTING_MARKER = "conflicting";
 
@@ -165,8 +166,17 @@ public final class GroupDirectory {
         createMarker(RESTORED_MARKER);
     }
 
+    /** Records that the data is a copy of unknown age. */
+    public void markCopied() throws IOException {
+        createMarker(COPIED_MARKER);
+    }
+
+    public void clearCopiedMarker() throws IOException {
+        deleteMarker(COPIED_MARKER);
+    }
+
     public boolean isRestored() {
-        return Files.exists(root.resolve(RESTORED_MARKER));
+        return Files.exists(root.resolve(RESTORED_MARKER)) || Files.exists(root.resolve(COPIED_MARKER));
     }
 
     /** Records that the data must be replaced by a peer's, although its checksums match. */
@@ -201,7 +211,10 @@ public final class GroupDirectory {
     }
 
     private void createMarker(String name) throws IOException {
-        Files.write(root.resolve(name), new byte[0]);
+        // An existing marker may belong to the user who ran `disk mark-restored`.
+        if (Files.notExists(root.resolve(name))) {
+            Files.write(root.resolve(name), new byte[0]);
+        }
         DurableFiles.sync(root);
     }
 
@@ -214,6 +227,7 @@ public final class GroupDirectory {
         Files.deleteIfExists(getRollbackMarker());
         Files.deleteIfExists(root.resolve(STARTED_EMPTY_MARKER));
         Files.deleteIfExists(root.resolve(RESTORED_MARKER));
+        Files.deleteIfExists(root.resolve(COPIED_MARKER));
         DurableFiles.sync(root);
     }
 

@@ -25,6 +25,7 @@ import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.HistoryGuard;
 import org.mailrewind.raft.integrity.StoredIndexes;
 import org.mailrewind.raft.jraft.LibraryProtocol;
@@ -87,6 +88,7 @@ public final class Elector {
     private final BooleanSupplier storageAllowsCampaign;
     private final Supplier<StorageState> storageState;
     private final HistoryGuard historyGuard;
+    private final Continuity continuity;
     private final EmptiedPeers emptiedPeers;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
@@ -121,14 +123,15 @@ public final class Elector {
             BooleanSupplier storageAllowsCampaign,
             Supplier<StorageState> storageState,
             HistoryGuard historyGuard,
-            boolean continuous) {
+            Continuity continuity) {
+        this.continuity = continuity;
         this.historyGuard = historyGuard;
         this.emptiedPeers = new EmptiedPeers(context.address());
         this.storageState = storageState;
         this.context = context;
         this.node = node;
         this.storageAllowsCampaign = storageAllowsCampaign;
-        this.fence = RecoveryFence.raise(context.address(), continuous);
+        this.fence = RecoveryFence.raise(context.address(), continuity.isContinuous());
     }
 
     public RecoveryFence getFence() {
@@ -194,7 +197,7 @@ public final class Elector {
     private static String describeEmptiedVoters(List<NodeAddress> voters) {
         return "the voters " + voters + " have all lost their data or were restored from copies, and"
                 + " may have held acknowledged writes that no other replica has; put one of their original disks"
-                + " back, or see `cluster force-recover`";
+                + " back, run `disk mark-moved` if they were only moved, or see `cluster force-recover`";
     }
 
     private synchronized Optional<String> findEmptiedPeersObstacle() {
@@ -437,6 +440,9 @@ public final class Elector {
             highestTerm = Math.max(highestTerm, response.getTerm());
             ReplicaReport report = parseReport(response);
             emptiedPeers.recordResponse(peer, response);
+            if (!fence.lifted() && continuity.revokeIfContradicted(context.address(), response)) {
+                fence = fence.withoutContinuity();
+            }
             replaceFence(fence.withReport(peer, report, createOwnReport()));
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
@@ -581,6 +587,7 @@ public final class Elector {
                 .setInstallationId(context.getInstallationId())
                 .setUnfenced(own.unfenced())
                 .setStoredIndexes(storageState.get().storedIndexes())
+                .setTimeMs(System.currentTimeMillis())
                 .setLeader(leading)
                 .setWouldVote(!leading
                         && leader == null

@@ -76,6 +76,11 @@ public record RecoveryFence(
                 .withOwnState(own);
     }
 
+    /** Returns the raised fence of a replica that has turned out not to be continuous. Its floors may be too low. */
+    public RecoveryFence withoutContinuity() {
+        return new RecoveryFence(self, reports, null, false, majoritySuffices, false);
+    }
+
     /** Returns the fence given the replica's current state. */
     public RecoveryFence withOwnState(ReplicaReport own) {
         if (lifted) {

@@ -1,20 +1,57 @@
 package org.mailrewind.raft.integrity;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.wal.RuntimeRecord;
+import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tracks whether a replica is {@linkplain RecoveryFence#continuous continuous} across its restarts. Thread-safe. */
 public final class Continuity {
+    private static final Logger LOG = LoggerFactory.getLogger(Continuity.class);
+    /** The clock of a machine that was reverted with its memory is behind by the snapshot's age, until it is set. */
+    private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(1);
+
     private final RuntimeRecord runtimeRecord;
     private final String groupId;
     private boolean continuous;
+    /** See {@link RuntimeRecord#findUnfencedTimeMs}. It is {@link Long#MAX_VALUE} unless the continuity is inherited. */
+    private long inheritedTimeMs;
 
     public Continuity(RuntimeRecord runtimeRecord, String groupId) {
         this.runtimeRecord = runtimeRecord;
         this.groupId = groupId;
-        this.continuous = runtimeRecord.isUnfenced(groupId);
+        OptionalLong unfencedTimeMs = runtimeRecord.findUnfencedTimeMs(groupId);
+        this.continuous = unfencedTimeMs.isPresent();
+        this.inheritedTimeMs = unfencedTimeMs.orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * Revokes the continuity that was inherited from an earlier process if a peer's {@code response} shows that the
+     * runtime record of {@code self} may have been restored too. Returns whether it did.
+     */
+    public synchronized boolean revokeIfContradicted(NodeAddress self, ProbeResponse response) {
+        long witnessedTimeMs = response.getStoredIndexes().getRecordedTimesMsOrDefault(self.toString(), 0);
+        boolean isClockBehind = response.getTimeMs() - System.currentTimeMillis() > MAX_CLOCK_LAG.toMillis();
+        if (!continuous
+                || inheritedTimeMs == Long.MAX_VALUE
+                || (witnessedTimeMs <= inheritedTimeMs && !isClockBehind)) {
+            return false;
+        }
+        LOG.warn(
+                "Group {} waits for every voter: a peer has seen a later time than this machine's memory or clock shows",
+                groupId);
+        try {
+            recordLoss();
+        } catch (IOException e) {
+            LOG.warn("Cannot update the runtime record of group {}", groupId, e);
+        }
+        return true;
     }
 
     public synchronized boolean isContinuous() {
@@ -25,6 +62,7 @@ public final class Continuity {
     public synchronized void recordLiftedFence(BooleanSupplier inService) {
         if (inService.getAsBoolean()) {
             continuous = true;
+            inheritedTimeMs = Long.MAX_VALUE;
             runtimeRecord.markUnfenced(groupId);
         }
     }

@@ -58,19 +58,25 @@ public final class StoredIndexes {
         indexes = newIndexes;
     }
 
-    /** As the leader, takes the {@code reported} indexes, and keeps those of the other {@code members}. Does not block. */
-    public void mergeIndexes(Collection<NodeAddress> members, Map<NodeAddress, Long> reported) {
+    /** As the leader, takes the {@code reported} indexes and the times, and keeps those of the other {@code members}. Does not block. */
+    public void mergeIndexes(
+            Collection<NodeAddress> members, Map<NodeAddress, Long> reported, Map<NodeAddress, Long> recordedTimesMs) {
         Map<NodeAddress, Long> merged = new HashMap<>(parseIndexes(indexes));
         merged.putAll(reported);
         merged.keySet().retainAll(members);
         IndexesByNode.Builder message = IndexesByNode.newBuilder();
         merged.forEach((node, index) -> message.putIndexes(node.toString(), index));
+        for (NodeAddress member : members) {
+            long knownTimeMs = indexes.getRecordedTimesMsOrDefault(member.toString(), 0);
+            message.putRecordedTimesMs(member.toString(), recordedTimesMs.getOrDefault(member, knownTimeMs));
+        }
         indexes = message.build();
     }
 
     /** Writes the indexes without a sync, if they have changed and the replica has not left service. */
     public synchronized void writeIndexes(BooleanSupplier inService) {
-        IndexesByNode current = indexes;
+        // The times change even in an idle group, and matter only while this replica stays unfenced.
+        IndexesByNode current = indexes.toBuilder().clearRecordedTimesMs().build();
         if (current.equals(writtenIndexes) || !inService.getAsBoolean()) {
             return;
         }

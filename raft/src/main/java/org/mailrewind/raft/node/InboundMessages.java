@@ -218,6 +218,7 @@ final class InboundMessages {
         HeartbeatResponse.Builder response = context.disk()
                 .getState()
                 .writeTo(HeartbeatResponse.newBuilder())
+                .setRecordedTimeMs(context.runtimeRecord().getRecordedTimeMs())
                 .setApplyBacklog(context.applyMonitor().hasBacklog());
         for (HeartbeatRequest.Group group : request.getGroupsList()) {
             HeartbeatResponse.Group.Builder answer = HeartbeatResponse.Group.newBuilder();

@@ -144,7 +144,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
                 this::getStorageState,
                 historyGuard,
-                continuity.isContinuous());
+                continuity);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -274,8 +274,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private Optional<String> findRestoreObstacle() {
         return restored && isSoleVoter()
                 ? Optional.of(
-                        "its data directory is a copy that lacks later writes, and no other replica supplies them;"
-                                + " put the original back, or see `cluster force-recover`")
+                        "its data directory is a copy that may lack later writes, and no other replica supplies them;"
+                                + " put the original back, run `disk mark-moved` if it was only moved, or see `cluster force-recover`")
                 : Optional.empty();
     }
 

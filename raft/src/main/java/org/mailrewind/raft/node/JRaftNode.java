@@ -4,8 +4,6 @@ import com.alipay.sofa.jraft.NodeManager;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.mailrewind.model.ResourceErrors;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
@@ -41,6 +38,7 @@ import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.jraft.LibrarySetup;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.recovery.LogRepairer;
+import org.mailrewind.raft.recovery.RaftDirectory;
 import org.mailrewind.raft.recovery.ReplicaStorage;
 import org.mailrewind.raft.replication.ApplyMonitor;
 import org.mailrewind.raft.replication.HeartbeatSender;
@@ -72,16 +70,16 @@ public final class JRaftNode implements RaftNode {
 
     private final NodeContext context;
     private volatile Function<BooleanSupplier, Optional<String>> proposalGuard = _ -> Optional.empty();
-    private final Path groupsDirectory;
+    private final RaftDirectory raftDirectory;
     private final WriteAheadLog log;
     private final Map<String, ReplicaSupervisor<?, ?>> replicas = new ConcurrentHashMap<>();
     private final ScheduledExecutorService tickThread = Workers.createTimerThread("raft-tick");
     private final ScheduledExecutorService maintenanceThread = Workers.createTimerThread("raft-log-maintenance");
     private boolean maintenanceFailing;
 
-    private JRaftNode(NodeContext context, Path groupsDirectory, WriteAheadLog log) {
+    private JRaftNode(NodeContext context, RaftDirectory raftDirectory, WriteAheadLog log) {
         this.context = context;
-        this.groupsDirectory = groupsDirectory;
+        this.raftDirectory = raftDirectory;
         this.log = log;
     }
 
@@ -108,15 +106,22 @@ public final class JRaftNode implements RaftNode {
             LongSupplier freeBytes,
             RuntimeRecord runtimeRecord)
             throws IOException {
-        Path groupsDirectory = settings.directory().resolve("groups");
-        DurableFiles.createDirectories(groupsDirectory);
+        RaftDirectory raftDirectory = new RaftDirectory(settings.directory());
+        DurableFiles.createDirectories(raftDirectory.getGroupsDirectory());
+        boolean isCopy = raftDirectory.getInodeRecord().isCopy();
         WriteAheadLog log = WriteAheadLog.open(
-                settings.directory().resolve("log"),
+                raftDirectory.getLogDirectory(),
                 settings.getSegmentBytes(),
                 runtimeRecord,
-                () -> markAllRestored(groupsDirectory),
-                (description, lostEntries) -> markAllRolledBack(groupsDirectory, description, lostEntries),
+                () -> markAllRestored(raftDirectory),
+                (description, lostEntries) -> markAllRolledBack(raftDirectory, description, lostEntries),
                 registry);
+        if (isCopy && runtimeRecord.getVerdict() == RuntimeRecord.Verdict.UNKNOWN) {
+            LOG.warn(
+                    "The data directory is a copy, and may lack later writes. The replicas will catch up from their peers.");
+            raftDirectory.markCopied();
+        }
+        raftDirectory.getInodeRecord().recordInode();
         LogWriter logWriter = new LogWriter(log);
         DiskMonitor disk = new DiskMonitor(freeBytes, settings.diskReserveBytes());
         NodeContext context = new NodeContext(
@@ -134,7 +139,7 @@ public final class JRaftNode implements RaftNode {
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(""),
                 registry);
-        JRaftNode node = new JRaftNode(context, groupsDirectory, log);
+        JRaftNode node = new JRaftNode(context, raftDirectory, log);
         NodeManager.getInstance()
                 .addAddress(Membership.toPeerId(server.getAddress()).getEndpoint());
         new InboundMessages(context, node.replicas).register(server);
@@ -153,27 +158,16 @@ public final class JRaftNode implements RaftNode {
     }
 
     private static void markAllRolledBack(
-            Path groupsDirectory, String description, Map<String, LogPosition> lostEntries) throws IOException {
+            RaftDirectory raftDirectory, String description, Map<String, LogPosition> lostEntries) throws IOException {
         LOG.error("Cutting the write-ahead log, since {}. The replicas will catch up from their peers.", description);
-        for (String groupId : listGroupDirectories(groupsDirectory)) {
-            new GroupDirectory(groupsDirectory.resolve(groupId))
-                    .markRolledBack(lostEntries.getOrDefault(groupId, LogPosition.EMPTY));
+        for (String groupId : raftDirectory.listGroupIds()) {
+            raftDirectory.getGroup(groupId).markRolledBack(lostEntries.getOrDefault(groupId, LogPosition.EMPTY));
         }
     }
 
-    private static void markAllRestored(Path groupsDirectory) throws IOException {
+    private static void markAllRestored(RaftDirectory raftDirectory) throws IOException {
         LOG.warn("The data directory is a copy that lacks later writes. The replicas will catch up from their peers.");
-        for (String groupId : listGroupDirectories(groupsDirectory)) {
-            new GroupDirectory(groupsDirectory.resolve(groupId)).markRestored();
-        }
-    }
-
-    private static List<String> listGroupDirectories(Path groupsDirectory) throws IOException {
-        try (Stream<Path> children = Files.list(groupsDirectory)) {
-            return children.filter(Files::isDirectory)
-                    .map(child -> child.getFileName().toString())
-                    .toList();
-        }
+        raftDirectory.markRestored();
     }
 
     private void tick() {
@@ -203,9 +197,7 @@ public final class JRaftNode implements RaftNode {
         log.expireSegments(
                 context.settings().checkpointInterval().multipliedBy(1 + 2 * RaftSettings.LAGGING_LOG_FACTOR));
         // Until every replica has caught up, the damaged files may hold the only copy of some entries.
-        if (listGroupDirectories(groupsDirectory).stream()
-                .map(this::getDirectory)
-                .noneMatch(GroupDirectory::isRolledBack)) {
+        if (raftDirectory.listGroupIds().stream().map(this::getDirectory).noneMatch(GroupDirectory::isRolledBack)) {
             log.deleteDamagedSegments();
         }
     }
@@ -261,7 +253,7 @@ public final class JRaftNode implements RaftNode {
         if (!groupId.matches(GROUP_ID_PATTERN)) {
             throw new IllegalArgumentException("group id '" + groupId + "' does not match " + GROUP_ID_PATTERN);
         }
-        return new GroupDirectory(groupsDirectory.resolve(groupId));
+        return raftDirectory.getGroup(groupId);
     }
 
     /** Runs tasks in parallel, on threads that no caller can interrupt in the middle of log I/O. */
@@ -328,7 +320,7 @@ public final class JRaftNode implements RaftNode {
     public Set<String> listGroups() {
         Set<String> groupIds = new TreeSet<>(log.listGroups());
         try {
-            groupIds.addAll(listGroupDirectories(groupsDirectory));
+            groupIds.addAll(raftDirectory.listGroupIds());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -54,6 +54,7 @@ public final class Leadership {
     private final HeartbeatRequest.Group heartbeat;
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, Long> storedIndexes = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, Long> recordedTimesMs = new ConcurrentHashMap<>();
     private final Map<NodeAddress, IndexesByNode> unsentIndexes = new ConcurrentHashMap<>();
     private final Deque<Round> unconfirmedRounds = new ArrayDeque<>();
     private final Deque<Round> unappliedRounds = new ArrayDeque<>();
@@ -106,7 +107,8 @@ public final class Leadership {
         recordStoredIndex(context.address(), node.getLogManager().getStoredIndex());
         List<NodeAddress> members = node.getMembership().listReplicas();
         storedIndexes.keySet().retainAll(members);
-        known.mergeIndexes(members, storedIndexes);
+        recordedTimesMs.put(context.address(), context.runtimeRecord().getRecordedTimeMs());
+        known.mergeIndexes(members, storedIndexes, recordedTimesMs);
         excludeSelf(members).forEach(peer -> unsentIndexes.put(peer, known.getIndexes()));
     }
 
@@ -266,6 +268,7 @@ public final class Leadership {
         } else if (response.getAcknowledged()) {
             if (!response.getFenced()) {
                 recordStoredIndex(peer, response.getStoredIndex());
+                recordedTimesMs.put(peer, nodeState.getRecordedTimeMs());
             }
             long lagEntries = Math.max(0, node.getLastIndex() - response.getLastLogIndex());
             followers.compute(peer, (_, old) -> {

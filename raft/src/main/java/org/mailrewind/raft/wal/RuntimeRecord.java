@@ -7,12 +7,14 @@ import com.sun.security.auth.module.UnixSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A log's synced position, and the groups whose fence is lifted, in the machine's memory. The record outlives the process
- * but is part of no backup, so until the next boot it tells a restored data directory from a current one. Thread-safe.
+ * but is part of no disk backup, so until the next boot it tells a restored data directory from a current one. Thread-safe.
  */
 public final class RuntimeRecord implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RuntimeRecord.class);
@@ -33,6 +35,8 @@ public final class RuntimeRecord implements Closeable {
     private static final String UNFENCED_DIRECTORY = "unfenced";
     /** After a longer stop, the node may have run on another machine meanwhile. */
     private static final Duration MAX_DOWNTIME = Duration.ofMinutes(5);
+    /** The wall clock and the monotonic clock diverge if the machine is suspended or reverted, or its clock is set. */
+    private static final Duration MAX_CLOCK_DIVERGENCE = Duration.ofSeconds(1);
 
     /** How the log that a process finds relates to the one that its predecessor left. */
     public enum Verdict {
@@ -47,6 +51,7 @@ public final class RuntimeRecord implements Closeable {
     private @Nullable PositionFile positionFile;
     private @Nullable SyncedPosition position;
     private Verdict verdict = Verdict.UNKNOWN;
+    private volatile long recordedTimeMs;
 
     /** With a null {@code root}, nothing is recorded. */
     public RuntimeRecord(@Nullable Path root, NodeAddress address) {
@@ -105,6 +110,9 @@ public final class RuntimeRecord implements Closeable {
             verdict = judgeLog(previous.get(), logEnd, intact && ranLast);
         }
         Files.deleteIfExists(nodeLink);
+        if (verdict == Verdict.CURRENT) {
+            timestampMarkers(previous.orElseThrow());
+        }
         if (verdict != Verdict.CURRENT && previous.isPresent()) {
             FileUtils.deleteDirectory(previous.get().resolve(UNFENCED_DIRECTORY).toFile());
         }
@@ -138,20 +146,39 @@ public final class RuntimeRecord implements Closeable {
         return id;
     }
 
-    private static Verdict judgeLog(Path recordDirectory, SyncedPosition logEnd, boolean mayBeCurrent) {
+    /** Writes the previous process's last time into its markers, where a further restart does not advance it. */
+    private void timestampMarkers(Path recordDirectory) {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(recordDirectory.resolve(UNFENCED_DIRECTORY))) {
+            for (Path marker : markers) {
+                if (Files.size(marker) == 0) {
+                    Files.writeString(marker, Long.toString(recordedTimeMs));
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot use the previous process's record in {}: {}", recordDirectory, e.toString());
+            verdict = Verdict.UNKNOWN;
+        }
+    }
+
+    private Verdict judgeLog(Path recordDirectory, SyncedPosition logEnd, boolean mayBeCurrent) {
         Optional<ByteBuffer> content = new PositionFile(recordDirectory.resolve(POSITION_FILE)).readContent();
         if (content.isEmpty()) {
             return Verdict.UNKNOWN;
         }
         SyncedPosition recorded = SyncedPosition.decode(content.get());
-        Duration downtime =
-                Duration.ofMillis(System.currentTimeMillis() - content.get().getLong());
+        recordedTimeMs = content.get().getLong();
+        Duration downtime = Duration.ofMillis(System.currentTimeMillis() - recordedTimeMs);
+        // Release 0.3.0 recorded no monotonic time. On Linux, all processes share that clock.
+        Duration monotonicDowntime = content.get().hasRemaining()
+                ? Duration.ofNanos(System.nanoTime() - content.get().getLong())
+                : downtime;
         if (recorded.isAfter(logEnd.sequence(), logEnd.offset())) {
             return Verdict.RESTORED;
         }
         return mayBeCurrent
                         && recorded.sequence() == logEnd.sequence()
                         && downtime.abs().compareTo(MAX_DOWNTIME) < 0
+                        && downtime.minus(monotonicDowntime).abs().compareTo(MAX_CLOCK_DIVERGENCE) < 0
                 ? Verdict.CURRENT
                 : Verdict.UNKNOWN;
     }
@@ -169,15 +196,35 @@ public final class RuntimeRecord implements Closeable {
     /** Records that the process still runs. Call it periodically. */
     public synchronized void refreshTime() {
         if (positionFile != null && position != null) {
-            ByteBuffer content = ByteBuffer.allocate(SyncedPosition.SIZE_BYTES + Long.BYTES);
-            positionFile.writeContent(
-                    position.encode(content).putLong(System.currentTimeMillis()).array());
+            long timeMs = System.currentTimeMillis();
+            ByteBuffer content = ByteBuffer.allocate(SyncedPosition.SIZE_BYTES + 2 * Long.BYTES);
+            positionFile.writeContent(position.encode(content)
+                    .putLong(timeMs)
+                    .putLong(System.nanoTime())
+                    .array());
+            recordedTimeMs = timeMs;
         }
     }
 
-    /** Returns whether {@link #markUnfenced} was called for the group, by this process or for the same, current log. */
-    public synchronized boolean isUnfenced(String groupId) {
-        return directory != null && Files.exists(getMarker(directory, groupId));
+    /** Returns the time that the record holds. A peer that has seen a later one proves that the record was restored. */
+    public long getRecordedTimeMs() {
+        return recordedTimeMs;
+    }
+
+    /**
+     * Returns the last recorded time of the process that called {@link #markUnfenced} for the group and the same, current
+     * log, or {@link Long#MAX_VALUE} if this process did.
+     */
+    public synchronized OptionalLong findUnfencedTimeMs(String groupId) {
+        if (directory == null) {
+            return OptionalLong.empty();
+        }
+        try {
+            String content = Files.readString(getMarker(directory, groupId));
+            return OptionalLong.of(content.isEmpty() ? Long.MAX_VALUE : Long.parseLong(content));
+        } catch (IOException | NumberFormatException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Records that the log holds all that the group's replica has promised. A failure only loses that knowledge. */

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 
 /** The end of the durable records: {@code offset} in the segment {@code sequence}. */
 record SyncedPosition(long sequence, int offset) {
+    static final String FILE_NAME = "synced";
     static final int SIZE_BYTES = Long.BYTES + Integer.BYTES;
 
     static SyncedPosition decode(ByteBuffer input) {

@@ -108,7 +108,7 @@ public final class WriteAheadLog implements Closeable {
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, segmentBytes);
         LogRecovery recovery = new LogRecovery(files, damageListener);
-        PositionFile syncedFile = new PositionFile(directory.resolve("synced"));
+        PositionFile syncedFile = new PositionFile(directory.resolve(SyncedPosition.FILE_NAME));
         recovery.run(SyncedPosition.readFrom(syncedFile));
         boolean intact = !recovery.damaged
                 && recovery.groups.values().stream()

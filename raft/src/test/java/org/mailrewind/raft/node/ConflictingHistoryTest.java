@@ -231,8 +231,7 @@ class ConflictingHistoryTest {
         cluster.append("acknowledged");
         cluster.waitForValues("common", "acknowledged");
         cluster.nodes.forEach(Node::kill);
-        second.wipeDisk();
-        Files.move(backup, second.directory);
+        second.restoreDisk(backup);
         resumeWithoutFirst();
         for (int i = 0; compacted && i < 2; i++) {
             cluster.append("filler" + i);

@@ -130,8 +130,7 @@ class OutdatedReplicaTest {
         cluster.append("acknowledged");
         cluster.waitForValues("old", "acknowledged");
         cluster.nodes.forEach(Node::kill);
-        founder.wipeDisk();
-        Files.move(backup, founder.directory);
+        founder.restoreDisk(backup);
 
         founder.hosts = cluster.nodes;
         founder.start();

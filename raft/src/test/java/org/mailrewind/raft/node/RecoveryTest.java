@@ -67,7 +67,7 @@ class RecoveryTest {
             forgetful.kill();
             forgetful.wipeDisk();
             if (restoredFromBackup) {
-                Files.move(backup, forgetful.directory);
+                forgetful.restoreDisk(backup);
             }
             forgetful.start();
             cluster.network.heal();

@@ -4,22 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.node.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.node.TestCluster.waitUntil;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.StoredIndexes;
+import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.node.TestCluster.Node;
+import org.mailrewind.raft.proto.ProbeRequest;
+import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.recovery.RaftDirectory;
+import org.mailrewind.raft.wal.ChecksummedFiles;
+import org.mailrewind.raft.wal.RuntimeRecord;
+import org.mailrewind.raft.wal.WriteAheadLog;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
 
 /** The evidence that tells a restored disk from a current one. */
 class RestoredDiskTest {
+    /** In the runtime record, the time follows the log's position. */
+    private static final int RECORDED_TIME_OFFSET = Long.BYTES + Integer.BYTES;
+
     enum Evidence {
         RUNTIME_RECORD,
-        STORED_INDEXES
+        STORED_INDEXES,
+        CHANGED_INODE,
+        DECLARATION
     }
 
     @TempDir
@@ -47,8 +66,8 @@ class RestoredDiskTest {
 
     /** Commits an entry on the first two nodes only, and stops all nodes. Only {@code evidence} remains. */
     private void appendWithoutThird(Evidence evidence) {
+        cluster.nodes.forEach(node -> node.keepsRuntimeRecord = evidence == Evidence.RUNTIME_RECORD);
         if (evidence == Evidence.STORED_INDEXES) {
-            cluster.nodes.forEach(node -> node.keepsRuntimeRecord = false);
             long oldIndex = cluster.waitForLeader().group.getStatus().lastLogIndex();
             cluster.append("witnessed");
             Path file = third.directory.resolve("groups/group/stored-indexes");
@@ -70,8 +89,8 @@ class RestoredDiskTest {
         Path secondBackup = second.copyDisk();
         appendWithoutThird(evidence);
         Path original = first.copyDisk();
-        first.restoreDisk(firstBackup);
-        second.restoreDisk(secondBackup);
+        restoreNode(first, firstBackup, evidence);
+        restoreNode(second, secondBackup, evidence);
         for (Node node : cluster.nodes) {
             node.start();
         }
@@ -91,7 +110,7 @@ class RestoredDiskTest {
         startCluster(3);
         Path backup = second.copyDisk();
         appendWithoutThird(evidence);
-        second.restoreDisk(backup);
+        restoreNode(second, backup, evidence);
         second.start();
         third.start();
         for (Node node : List.of(second, third)) {
@@ -162,5 +181,123 @@ class RestoredDiskTest {
         first.start();
         second.start();
         assertNoLeader(List.of(first, second));
+    }
+
+    private static void restoreNode(Node node, Path backup, Evidence evidence) throws IOException {
+        if (evidence == Evidence.CHANGED_INODE) {
+            node.restoreFiles(backup);
+        } else {
+            node.restoreDisk(backup);
+        }
+        if (evidence == Evidence.DECLARATION) {
+            new RaftDirectory(node.directory).markRestored();
+        }
+    }
+
+    @Test
+    void copiedSoleVoterServesOnlyIfTheRuntimeRecordOrTheOperatorConfirmsTheMove() throws IOException {
+        startCluster(1);
+        first.kill();
+        first.restoreFiles(first.copyDisk());
+        first.start();
+        cluster.append("same boot");
+
+        first.kill();
+        first.keepsRuntimeRecord = false;
+        first.start();
+        cluster.append("reboot");
+
+        first.kill();
+        first.restoreFiles(first.copyDisk());
+        first.start();
+        first.kill();
+        first.start();
+        assertNoLeader(cluster.nodes);
+
+        first.kill();
+        new RaftDirectory(first.directory).markMoved();
+        first.start();
+        cluster.waitForValues("old", "same boot", "reboot");
+    }
+
+    @Test
+    void diskThatIsRestoredWithItsRuntimeRecordWaitsIfAPeerHasSeenTheNodeSince() throws Exception {
+        startCluster(3);
+        first = cluster.waitForLeader();
+        List<Node> followers =
+                cluster.nodes.stream().filter(node -> !node.equals(first)).toList();
+        second = followers.getFirst();
+        third = followers.getLast();
+        second.kill();
+        Path backup = second.copyDisk();
+        Path record = second.getRuntimeDirectory()
+                .resolve(second.address + "/position")
+                .toRealPath();
+        byte[] recordBackup = Files.readAllBytes(record);
+        ByteBuffer content = ChecksummedFiles.readContent(record).orElseThrow();
+        long recordedTimeMs = content.getLong(content.position() + RECORDED_TIME_OFFSET);
+        second.start();
+        ProbeRequest probe = ProbeRequest.newBuilder()
+                .setGroupId(TestCluster.GROUP)
+                .setSender(first.address.toString())
+                .build();
+        try (RpcClient client = cluster.network.newClient(new NodeAddress("observer", 1))) {
+            waitUntil(
+                    "a later recorded time",
+                    () -> client.call(third.address, LibraryProtocol.PROBE, probe, Duration.ofSeconds(5))
+                                    .join()
+                                    .getStoredIndexes()
+                                    .getRecordedTimesMsOrDefault(second.address.toString(), 0)
+                            > recordedTimeMs);
+        }
+        cluster.network.isolate(third.address);
+        cluster.append("acknowledged");
+        first.kill();
+        second.kill();
+        second.restoreDisk(backup);
+        Files.write(record, recordBackup);
+        // A start that reaches no peer must not renew the record's proof.
+        second.start();
+        second.kill();
+        second.start();
+        cluster.network.heal();
+        assertNoLeader(List.of(second, third));
+
+        first.start();
+        cluster.waitForValues("old", "acknowledged");
+    }
+
+    @Test
+    void diskIsNotCurrentIfTheWallClockHasAdvancedWithoutTheMonotonicClock() throws IOException {
+        startCluster(1);
+        first.kill();
+        Path record = first.getRuntimeDirectory().resolve(first.address + "/position");
+        ByteBuffer stored = ChecksummedFiles.readContent(record).orElseThrow();
+        ByteBuffer content = ByteBuffer.allocate(stored.remaining()).put(stored);
+        content.putLong(RECORDED_TIME_OFFSET, content.getLong(RECORDED_TIME_OFFSET) - 30_000);
+        ChecksummedFiles.writeContent(record, content.array());
+
+        first.start();
+
+        assertThat(first.raft.isDiskCurrent()).isFalse();
+    }
+
+    @Test
+    void inheritedContinuityEndsIfAPeersClockIsFarAhead() throws IOException {
+        startCluster(1);
+        first.kill();
+        RuntimeRecord record = new RuntimeRecord(first.getRuntimeDirectory(), first.address);
+        try (var _ = WriteAheadLog.open(
+                first.directory.resolve("log"), 1 << 16, record, () -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
+            Continuity continuity = new Continuity(record, TestCluster.GROUP);
+            ProbeResponse.Builder response = ProbeResponse.newBuilder().setTimeMs(System.currentTimeMillis());
+            assertThat(continuity.revokeIfContradicted(first.address, response.build()))
+                    .isFalse();
+
+            response.setTimeMs(response.getTimeMs() + Duration.ofMinutes(10).toMillis());
+            assertThat(continuity.revokeIfContradicted(first.address, response.build()))
+                    .isTrue();
+            assertThat(new Continuity(record, TestCluster.GROUP).isContinuous()).isFalse();
+        }
     }
 }

@@ -253,7 +253,13 @@ final class TestCluster implements AutoCloseable {
             return copy;
         }
 
+        /** Acts like a block-level restore, which leaves no changed inode as evidence. */
         void restoreDisk(Path copy) throws IOException {
+            restoreFiles(copy);
+            Files.deleteIfExists(directory.resolve("log/inode"));
+        }
+
+        void restoreFiles(Path copy) throws IOException {
             wipeDisk();
             Files.move(copy, directory);
         }

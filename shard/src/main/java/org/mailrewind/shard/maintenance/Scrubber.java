@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.mailrewind.store.database.ChecksumScan;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.RangeDigest;
@@ -37,6 +38,7 @@ public final class Scrubber {
 
     private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
     private static final long REPAIR_DELAY_SLICES = Duration.ofSeconds(3).dividedBy(SLICE_INTERVAL);
+    private static final String PASS_END_FILE = "scrub-completed";
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final Comparator<Progress> PRIORITY = Comparator.comparing(
                     (Progress progress) -> !progress.firstPass)
@@ -82,6 +84,15 @@ public final class Scrubber {
             }
         }
 
+        void saveEndTime() {
+            try {
+                // Only the modification time counts, which a concurrent reader never finds half written.
+                Files.write(generationDirectory.resolve(PASS_END_FILE), new byte[1]);
+            } catch (IOException e) {
+                LOG.debug("Cannot record the end of the scrub's pass in {}", generationDirectory, e);
+            }
+        }
+
         void savePosition(long slice) {
             savedSlice = slice;
             try {
@@ -101,6 +112,22 @@ public final class Scrubber {
     public Scrubber(Collection<? extends Target> replicas, long bytesPerSecond) {
         this.replicas = replicas;
         sliceBytes = bytesPerSecond / Duration.ofSeconds(1).dividedBy(SLICE_INTERVAL);
+    }
+
+    /**
+     * Returns the longest time since one of {@code replicas} completed a pass, or nothing if one has completed none with its
+     * present files. Any thread may call this.
+     */
+    public static Optional<Duration> findOldestPassAge(Collection<? extends Target> replicas) {
+        return replicas.stream()
+                .map(replica -> replica.getDatabase()
+                        .getGenerationDirectory()
+                        .resolve(PASS_END_FILE)
+                        .toFile()
+                        .lastModified())
+                .min(Comparator.naturalOrder())
+                .filter(endTimeMs -> endTimeMs > 0)
+                .map(endTimeMs -> Duration.ofMillis(Math.max(0, System.currentTimeMillis() - endTimeMs)));
     }
 
     /** Call it once per {@link #SLICE_INTERVAL}. */
@@ -129,6 +156,7 @@ public final class Scrubber {
                 }
                 return;
             }
+            progress.saveEndTime();
         } catch (StorageException e) {
             if (e.getKind() == StorageException.Kind.IO) {
                 LOG.warn("The scrub cannot read a replica's files, and continues at the same row later", e);

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -90,6 +93,22 @@ class ScrubberTest {
 
         verifySlices(2);
         assertThat(rebuilt.corrupt).isTrue();
+    }
+
+    @Test
+    void passAgeIsThatOfTheOldestReplicaAndNeedsACompletePassOfEach() throws IOException {
+        Replica first = startReplica(2);
+        assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
+        startReplica(2);
+        verifySlices(10);
+        Files.setLastModifiedTime(
+                first.database.getGenerationDirectory().resolve("scrub-completed"),
+                FileTime.from(Instant.now().minus(Duration.ofHours(50))));
+        assertThat(Scrubber.findOldestPassAge(replicas).map(Duration::toDays)).contains(2L);
+
+        startReplica(2).damageLastRow();
+        verifySlices(10);
+        assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
     }
 
     private void verifySlices(long sliceCount) {
