@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,7 +95,7 @@ public final class ShardHost implements AutoCloseable {
             ShardUndo.Factory undoFactory,
             MeterRegistry registry) {
         this.raftNode = raftNode;
-        requestTimer = getRequestTimer(registry);
+        requestTimer = NodeResources.getRequestTimer(registry);
         this.undoFactory = undoFactory;
         resources = new NodeResources(options, rpcServer, rpcClient, registry);
         raftNode.setUnflushedBytesProbe(resources.engine::getUnflushedBytes);
@@ -137,13 +139,6 @@ public final class ShardHost implements AutoCloseable {
                 checkMs,
                 checkMs,
                 TimeUnit.MILLISECONDS);
-    }
-
-    /** Returns the timer of the node's mailbox requests, without long polls. */
-    public static Timer getRequestTimer(MeterRegistry registry) {
-        return Timer.builder("mailrewind.shard.request")
-                .description("Mailbox requests, from their arrival at the leader to the response")
-                .register(registry);
     }
 
     /** Starts applying {@code wrapIfWeak} to the stored password hashes of the led shards, on one background thread. */
@@ -236,12 +231,27 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
-    /** Declares whether the forced recovery that is about to start from this node's replica loses nothing. */
-    public void setRecoveryComplete(int shard, boolean isComplete) {
+    /**
+     * Describes the forced recovery that is about to start from this node's replica.
+     *
+     * @param isComplete whether it loses nothing
+     * @param precedingFilterVersion the highest version that the coordinator has accepted, or zero if that is unknown
+     */
+    public void prepareRecovery(int shard, boolean isComplete, long precedingFilterVersion) {
         ShardReplica replica = replicas.get(shard);
         if (replica != null) {
-            replica.getGapService().setRecoveryComplete(isComplete);
+            replica.getGapService().prepareRecovery(isComplete, precedingFilterVersion);
         }
+    }
+
+    /** Makes a shard refuse clients' and operators' writes as retryable, or ends that. Its replica need not run. */
+    public void setWritesDeferred(int shard, boolean isDeferred) {
+        var _ = isDeferred ? resources.deferringShards.add(shard) : resources.deferringShards.remove(shard);
+    }
+
+    /** Returns the term of the last log entry of a stopped replica. */
+    public long getLastLogTerm(int shard) throws IOException {
+        return raftNode.getLastLogTerm(ShardAccess.getGroupId(shard));
     }
 
     /**
@@ -264,8 +274,7 @@ public final class ShardHost implements AutoCloseable {
     /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
     public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
         stopReplica(shard);
-        if (leaderGaps.isEmpty()
-                && RaftGroup.getRecoveryEpoch(raftNode.getLastLogTerm(ShardAccess.getGroupId(shard))) == 0) {
+        if (leaderGaps.isEmpty() && RaftGroup.getRecoveryEpoch(getLastLogTerm(shard)) == 0) {
             return;
         }
         try (ShardReplica replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {
@@ -300,6 +309,11 @@ public final class ShardHost implements AutoCloseable {
                         resources.alerts.listRecentAlerts().stream(),
                         new KeptData(resources.options.dataDirectory()).findWarning().stream())
                 .toList();
+    }
+
+    /** See {@link Scrubber#findOldestPassAge}. */
+    public Optional<Duration> findScrubAge() {
+        return Scrubber.findOldestPassAge(replicas.values());
     }
 
     /** Returns the recent alerts, and the present warnings about retention. */

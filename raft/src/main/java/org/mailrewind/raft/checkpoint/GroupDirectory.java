@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -26,6 +26,7 @@ public final class GroupDirectory {
     private static final String VERIFICATION_DIRECTORY = "verifying";
     private static final String STARTED_EMPTY_MARKER = "started-empty";
     private static final String RESTORED_MARKER = "restored";
+    private static final String COPIED_MARKER = "copied";
     private static final String DIVERGED_MARKER = "diverged";
     private static final String CONFLICTING_MARKER = "conflicting";
 
@@ -39,8 +40,12 @@ public final class GroupDirectory {
         this.storedIndexes = new StoredIndexes(root.resolve("stored-indexes"));
     }
 
+    /** Also syncs the markers and checkpoint names, which an earlier process may have changed without a successful sync. */
     public void create() throws IOException {
         DurableFiles.createDirectories(getCheckpointRoot());
+        for (Path directory : List.of(getCheckpointRoot(), root, root.resolveSibling("."))) {
+            DurableFiles.sync(directory);
+        }
         FileUtils.deleteDirectory(root.resolve(VERIFICATION_DIRECTORY).toFile());
     }
 
@@ -76,6 +81,11 @@ public final class GroupDirectory {
         storedIndexes.closeFile();
     }
 
+    /** Returns the directory for the checkpoint of a discarded history. */
+    public Path getBackupRoot() {
+        return root.resolve("discarded");
+    }
+
     public Path getCheckpointRoot() {
         return root.resolve("checkpoints");
     }
@@ -88,8 +98,11 @@ public final class GroupDirectory {
     }
 
     public Optional<Checkpoint> findLatestCheckpoint() throws IOException {
+        return findLatestCheckpoint(getCheckpointRoot());
+    }
 
-        try (Stream<Path> children = Files.list(getCheckpointRoot())) {
+    public static Optional<Checkpoint> findLatestCheckpoint(Path checkpointRoot) throws IOException {
+        try (Stream<Path> children = Files.list(checkpointRoot)) {
             return children.filter(child -> child.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
                     .map(Checkpoint::new)
                     .max(Comparator.comparingLong(Checkpoint::getIndex));
@@ -122,15 +135,12 @@ public final class GroupDirectory {
      */
     public synchronized void markRolledBack(LogPosition discardedEntry) throws IOException {
         LogPosition position = discardedEntry.max(readDiscardedEntry());
-        Path temporary = root.resolve("rolled-back.new");
         ChecksummedFiles.writeContent(
-                temporary,
+                getRollbackMarker(),
                 ByteBuffer.allocate(2 * Long.BYTES)
                         .putLong(position.term())
                         .putLong(position.index())
                         .array());
-        Files.move(temporary, getRollbackMarker(), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(root);
     }
 
     /** Returns the highest position passed to {@link #markRolledBack}. The marker of release 0.1.0 holds none. */
@@ -156,8 +166,17 @@ public final class GroupDirectory {
         createMarker(RESTORED_MARKER);
     }
 
+    /** Records that the data is a copy of unknown age. */
+    public void markCopied() throws IOException {
+        createMarker(COPIED_MARKER);
+    }
+
+    public void clearCopiedMarker() throws IOException {
+        deleteMarker(COPIED_MARKER);
+    }
+
     public boolean isRestored() {
-        return Files.exists(root.resolve(RESTORED_MARKER));
+        return Files.exists(root.resolve(RESTORED_MARKER)) || Files.exists(root.resolve(COPIED_MARKER));
     }
 
     /** Records that the data must be replaced by a peer's, although its checksums match. */
@@ -192,7 +211,10 @@ public final class GroupDirectory {
     }
 
     private void createMarker(String name) throws IOException {
-        Files.write(root.resolve(name), new byte[0]);
+        // An existing marker may belong to the user who ran `disk mark-restored`.
+        if (Files.notExists(root.resolve(name))) {
+            Files.write(root.resolve(name), new byte[0]);
+        }
         DurableFiles.sync(root);
     }
 
@@ -205,6 +227,7 @@ public final class GroupDirectory {
         Files.deleteIfExists(getRollbackMarker());
         Files.deleteIfExists(root.resolve(STARTED_EMPTY_MARKER));
         Files.deleteIfExists(root.resolve(RESTORED_MARKER));
+        Files.deleteIfExists(root.resolve(COPIED_MARKER));
         DurableFiles.sync(root);
     }
 

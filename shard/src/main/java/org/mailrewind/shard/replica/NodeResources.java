@@ -3,6 +3,9 @@ package org.mailrewind.shard.replica;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +40,9 @@ public final class NodeResources implements AutoCloseable {
             2, Thread.ofPlatform().name("shard-checkpoint-", 1).daemon().factory());
     /** What remains of the heap that emails and commands may use before they have applied. */
     public final AtomicLong availableWriteBytes;
+
+    /** The shards that defer writes, because a forced recovery has left them one copy. */
+    public final Set<Integer> deferringShards = ConcurrentHashMap.newKeySet();
 
     public final ClockQuorum clockQuorum;
     public final MeterRegistry registry;
@@ -86,5 +92,12 @@ public final class NodeResources implements AutoCloseable {
         digestThread.close();
         checkpointPool.close();
         engine.close();
+    }
+
+    /** Returns the timer of the node's mailbox requests, without long polls. */
+    public static Timer getRequestTimer(MeterRegistry registry) {
+        return Timer.builder("mailrewind.shard.request")
+                .description("Mailbox requests, from their arrival at the leader to the response")
+                .register(registry);
     }
 }

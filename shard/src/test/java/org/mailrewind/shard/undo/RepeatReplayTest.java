@@ -71,11 +71,11 @@ class RepeatReplayTest extends UndoFixture {
     }
 
     @Test
-    void repeatedReplayAdoptsThePresentRules() {
+    void replayUsesThePresentRulesAtAnEarlierFeatureLevel() {
         featureLevel = FeatureLevel.RELEASE_0_2;
         activateFilter(DISCARD_ALIAS);
         deliverTwice("own");
-        assertThat(replayUndo(createFilterRepair(DISCARD_ALIAS)).getChanges()).isOne();
+        assertThat(replayUndo(createFilterRepair(DISCARD_ALIAS)).getChanges()).isZero();
         featureLevel = FeatureLevel.LATEST;
 
         directive.setReplaySequence(directive.getSequence() + 1);
