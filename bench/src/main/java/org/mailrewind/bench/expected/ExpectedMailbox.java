@@ -129,7 +129,7 @@ public final class ExpectedMailbox implements Serializable {
         return projectName;
     }
 
-    /** @param onPossibleReturn as for {@link #expunge} */
+    /** Records the deletion of the project folder, as an {@link #expunge} of each of its messages. */
     public synchronized void deleteProjectFolder(IntConsumer onPossibleReturn) {
         projectName = null;
         for (int index = 0; index < states.size(); index++) {

@@ -55,7 +55,7 @@ record NoticeRecords(long undo, List<Change> changes, List<String> folderChanges
         Map<MessageKey, Change> expected = new TreeMap<>(outcome.changes());
         List<MessageKey> missingKeys = new ArrayList<>(expected.keySet());
         missingKeys.sort(
-                Comparator.comparing(key -> outcome.alternatives().get(key).size()));
+                Comparator.comparingInt(key -> outcome.alternatives().get(key).size()));
         missingKeys.removeIf(key -> unmatched.remove(expected.get(key)));
         for (MessageKey key : missingKeys) {
             unmatched.stream()

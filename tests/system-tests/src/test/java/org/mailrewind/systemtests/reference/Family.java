@@ -1,18 +1,19 @@
 package org.mailrewind.systemtests.reference;
 
 import java.util.Collections;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One family's messages, oldest first, and its guard. */
 record Family(
-        SortedMap<MessageKey, Placement> messages, @Nullable Guard guard) {
-    static final Family EMPTY = new Family(Collections.emptySortedMap(), null);
+        NavigableMap<MessageKey, Placement> messages,
+        @Nullable Guard guard) {
+    static final Family EMPTY = new Family(Collections.emptyNavigableMap(), null);
 
     /** Returns the folder of each kept message, oldest first. */
-    SortedMap<MessageKey, String> getKeptFolders() {
-        SortedMap<MessageKey, String> folders = new TreeMap<>();
+    NavigableMap<MessageKey, String> getKeptFolders() {
+        NavigableMap<MessageKey, String> folders = new TreeMap<>();
         messages.forEach((key, message) -> {
             if (message.isKept()) {
                 folders.put(key, message.folder());
@@ -22,7 +23,7 @@ record Family(
     }
 
     Family mergeWith(Family other) {
-        SortedMap<MessageKey, Placement> allMessages = new TreeMap<>(messages);
+        NavigableMap<MessageKey, Placement> allMessages = new TreeMap<>(messages);
         allMessages.putAll(other.messages);
         return new Family(allMessages, guard != null ? guard : other.guard);
     }

@@ -6,8 +6,8 @@ import static org.mailrewind.systemtests.reference.Placement.SEEN;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Entry.Named;
@@ -25,7 +25,7 @@ final class FamilyTimeline {
      */
     record Event(long position, String reason, boolean mayPrecedeStart) {}
 
-    final SortedMap<MessageKey, Placement> messages;
+    final NavigableMap<MessageKey, Placement> messages;
     final Map<MessageKey, Placement> savedImages = new TreeMap<>();
     final Map<MessageKey, Event> events = new HashMap<>();
     final Emails emails;
