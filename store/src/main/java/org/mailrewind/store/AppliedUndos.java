@@ -29,7 +29,11 @@ public record AppliedUndos(long lastUndo, long lastCutover, long lastClosedUndo,
         return undo <= lastClosedUndo || laterUndos.contains(undo);
     }
 
-    /** @param firstOpenUndo the lowest undo that can still cut a mailbox of the shard over; at most {@code undo} */
+    /**
+     * Returns the set after the cutover of {@code undo}.
+     *
+     * @param firstOpenUndo the lowest undo that can still cut a mailbox of the shard over; at most {@code undo}
+     */
     public AppliedUndos withCutover(long undo, long firstOpenUndo) {
         NavigableSet<Long> undos = new TreeSet<>(laterUndos);
         undos.add(undo);
