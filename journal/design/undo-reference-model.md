@@ -75,3 +75,6 @@ what the Python driver simplifies: it logs every `Fetch`, and its uploads name t
 The fault checker had 400 lines of "may" and "must" predicates over the cutovers' intervals. It now enumerates the orders of one email's writes and cutovers
 (`GuardedDeletion`), which also checks that opened and deleted mail stays deleted. For an undo of release 0.3.0 in the upgrade suite it accepts
 either release's treatment of `\Seen` and of a return's revert; it no longer models 0.1.0 and 0.2.0.
+
+The first comparison with the product found one wrong result, in about a tenth of the `Scenario` seeds. If one repair gave an email a new verdict and also cancelled a verb on it,
+the email could be visited twice, and the second replay started at the cancelled verb. The steps missed it because each of their undos had one part; `repair-cancel` has both.

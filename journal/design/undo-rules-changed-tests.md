@@ -17,3 +17,24 @@ These follow from [building no cutover below level 4](guards.md#a-commit-during-
 | --- | --- | --- |
 | `ReleasedStageTest.cutoverWaitsForTheUpgrade` | A small cutover was built at level 1. | None is built before level 4. |
 | `UpgradeIT`, an undo that the previous release replayed | It committed across the rise. | The commit is refused until the rise and another replay. |
+
+## Scripts and checkers
+
+| Test | 0.3.0 | Now | Listed |
+| --- | --- | --- | --- |
+| `undo/earlier_cutover_duplicates_archived_message` | Archive and INBOX | Archive | Yes: rules-5 |
+| `undo/undo_after_upgrade_ignores_fallback` | Archive | INBOX | Yes: rules-4 |
+| `CheckerTest`, a live return and then a revert | INBOX | Nothing, or Junk once listed | Yes: model-6 |
+| `CheckerTest`, four cases of `\Seen` on returned mail | Depended on the cutovers since | As when the guard started | By its cause: rule 9 |
+| `CheckerTest`, a forwarded opening and then a deletion | Nothing | INBOX | No; it keeps more mail |
+| `CheckerTest`, the cases of rules versions 1 and 2 | | Deleted with those versions | |
+| `MessageStateTest`, emptying Archive after the cutover | Nothing, as in version 2 | INBOX | The verifier was behind 0.3.0 |
+| `UndoPropertyTest` | 10,500 histories; a disabled-rule check for a superseding filter | 2,500, and 1,600 of steps; none | To run in about 90 s |
+| The same, a record's reason | Exact | Either of two, if the event precedes the family's start, or a cancelled verb changed only its folder or guard | The port has no starts |
+
+## Independent check
+
+The author of the Java model read each changed expectation of `ReturnFoldersTest`, `UndoRulesIT`, `RuleDetailsTest` and `WorkedExamplesTest` against the
+specification. Each follows from a rule, and none leaves an email without a message. Four kinds were not in the table, and are now in the changelog: a listed second message
+that a repair removes, `\Seen` after a later download, an opened message moved to Trash by its old UID, and a cancelled copy whose source was deleted in INBOX.
+A repair that changes only a keyword's letter case no longer respells it.

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""An undo puts an email twice into Archive and not into INBOX, if an unrelated undo ran before the user moved it.
+"""An undo puts an email twice into Archive, if an unrelated undo ran before the user moved it.
 
 Trigger: a faulty filter files an email into Junk. An undo with an empty repair commits. The user moves the email to
 Archive. A second undo repairs with `fileinto :copy "Archive";`.
-Expected: one message in Archive and one in INBOX, as release 0.2.0 gives.
-Got: two messages in Archive, and none in INBOX.
+Expected: one message, in Archive, where the user moved it.
+Got: two messages in Archive.
 Control: no first undo.
 """
 
@@ -25,7 +25,7 @@ def check(cluster, is_control):
     with cluster.open_session(ADDRESS) as session:
         session.execute_commands("SELECT Junk", "MOVE 1 Archive")
     cluster.run_undo(rewind_point, filter='require ["fileinto", "copy"]; fileinto :copy "Archive";')
-    expected, after = [("Archive", "Contract"), ("INBOX", "Contract")], cluster.list_subjects(ADDRESS)
+    expected, after = [("Archive", "Contract")], cluster.list_subjects(ADDRESS)
     return None if after == expected else f"expected {expected}, got {after}"
 
 
