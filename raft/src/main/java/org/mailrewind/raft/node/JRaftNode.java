@@ -113,14 +113,9 @@ public final class JRaftNode implements RaftNode {
                 raftDirectory.getLogDirectory(),
                 settings.getSegmentBytes(),
                 runtimeRecord,
-                () -> markAllRestored(raftDirectory),
+                verdict -> markRestoredOrCopied(raftDirectory, verdict, isCopy),
                 (description, lostEntries) -> markAllRolledBack(raftDirectory, description, lostEntries),
                 registry);
-        if (isCopy && runtimeRecord.getVerdict() == RuntimeRecord.Verdict.UNKNOWN) {
-            LOG.warn(
-                    "The data directory is a copy, and may lack later writes. The replicas will catch up from their peers.");
-            raftDirectory.markCopied();
-        }
         raftDirectory.getInodeRecord().recordInode();
         LogWriter logWriter = new LogWriter(log);
         DiskMonitor disk = new DiskMonitor(freeBytes, settings.diskReserveBytes());
@@ -165,9 +160,17 @@ public final class JRaftNode implements RaftNode {
         }
     }
 
-    private static void markAllRestored(RaftDirectory raftDirectory) throws IOException {
-        LOG.warn("The data directory is a copy that lacks later writes. The replicas will catch up from their peers.");
-        raftDirectory.markRestored();
+    private static void markRestoredOrCopied(RaftDirectory raftDirectory, RuntimeRecord.Verdict verdict, boolean isCopy)
+            throws IOException {
+        if (verdict == RuntimeRecord.Verdict.RESTORED) {
+            LOG.warn(
+                    "The data directory is a copy that lacks later writes. The replicas will catch up from their peers.");
+            raftDirectory.markRestored();
+        } else if (isCopy && verdict == RuntimeRecord.Verdict.UNKNOWN) {
+            LOG.warn(
+                    "The data directory is a copy, and may lack later writes. The replicas will catch up from their peers.");
+            raftDirectory.markCopied();
+        }
     }
 
     private void tick() {

@@ -8,12 +8,17 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import java.util.Set;
+import org.mailrewind.model.ResourceErrors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The inode number and birth time of the log's {@link SyncedPosition} file. The log overwrites that file at each sync and
  * never replaces it, so other values show a copy, even by a tool that skips unchanged files. The log must be idle.
  */
 public record InodeRecord(Path logDirectory) {
+    private static final Logger LOG = LoggerFactory.getLogger(InodeRecord.class);
+
     /** On other file systems, such as FUSE or overlayfs, a reboot can change either value. */
     private static final Set<String> STABLE_FILE_SYSTEMS = Set.of("ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs");
 
@@ -38,7 +43,16 @@ public record InodeRecord(Path logDirectory) {
         if (actual.isPresent() && !actual.equals(readRecordedInode())) {
             ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES);
             content.putLong(actual.get().number()).putLong(actual.get().birthTimeMs());
-            ChecksummedFiles.writeContent(getFile(), content.array());
+            try {
+                ChecksummedFiles.writeContent(getFile(), content.array());
+            } catch (IOException e) {
+                if (!ResourceErrors.isDiskFull(e)) {
+                    throw e;
+                }
+                LOG.warn(
+                        "No space for {}; a copy that is made before the next start will not be recognized", getFile());
+                deleteFile();
+            }
         }
     }
 

@@ -83,10 +83,10 @@ public final class RuntimeRecord implements Closeable {
         LOG.warn("The next process cannot tell whether this node's disk is current: {}", cause.toString());
     }
 
-    /** Told that the log lacks records that it has synced, before the evidence is replaced. */
+    /** Receives the verdict before the evidence is replaced, after which the next process would find the log current. */
     @FunctionalInterface
-    public interface RestoreListener {
-        void onRestore() throws IOException;
+    public interface VerdictListener {
+        void onVerdict(Verdict verdict) throws IOException;
     }
 
     /**
@@ -95,9 +95,10 @@ public final class RuntimeRecord implements Closeable {
      * @param logEnd the highest position that the log's files show
      * @param intact whether the log holds every record before {@code logEnd}
      */
-    synchronized void attachLog(Path logDirectory, SyncedPosition logEnd, boolean intact, RestoreListener listener)
+    synchronized void attachLog(Path logDirectory, SyncedPosition logEnd, boolean intact, VerdictListener listener)
             throws IOException {
         if (root == null) {
+            listener.onVerdict(verdict);
             return;
         }
         Path idFile = logDirectory.resolve("id");
@@ -116,9 +117,7 @@ public final class RuntimeRecord implements Closeable {
         if (verdict != Verdict.CURRENT && previous.isPresent()) {
             FileUtils.deleteDirectory(previous.get().resolve(UNFENCED_DIRECTORY).toFile());
         }
-        if (verdict == Verdict.RESTORED) {
-            listener.onRestore();
-        }
+        listener.onVerdict(verdict);
         try {
             // A copy gets its own record, so that the original does not look restored if it is put back.
             Path next = previous.isPresent() && verdict != Verdict.RESTORED

@@ -102,7 +102,7 @@ public final class WriteAheadLog implements Closeable {
             Path directory,
             int segmentBytes,
             RuntimeRecord runtimeRecord,
-            RuntimeRecord.RestoreListener restoreListener,
+            RuntimeRecord.VerdictListener verdictListener,
             DamageListener damageListener,
             MeterRegistry registry)
             throws IOException {
@@ -113,7 +113,7 @@ public final class WriteAheadLog implements Closeable {
         boolean intact = !recovery.damaged
                 && recovery.groups.values().stream()
                         .allMatch(group -> group.getLastContiguousIndex() == group.getLastIndex());
-        runtimeRecord.attachLog(directory, recovery.logEnd, intact, restoreListener);
+        runtimeRecord.attachLog(directory, recovery.logEnd, intact, verdictListener);
         WriteAheadLog log = new WriteAheadLog(files, syncedFile, runtimeRecord, segmentBytes, recovery, registry);
         files.fillSpare();
         log.lock.lock();

@@ -55,7 +55,7 @@ class WalLogManagerTest implements WalLogManager.Listener {
                 directory,
                 64 << 10,
                 new RuntimeRecord(null, new NodeAddress("node", 1)),
-                () -> {},
+                _ -> {},
                 (_, _) -> {},
                 registry);
         writer = new LogWriter(log);

@@ -174,7 +174,7 @@ class MultipleFaultTest {
                 node.directory.resolve("log"),
                 TestCluster.LOG_BYTES,
                 new RuntimeRecord(node.getRuntimeDirectory(), node.address),
-                () -> {},
+                _ -> {},
                 (_, _) -> {},
                 new SimpleMeterRegistry())) {
             GroupLog log = sharedLog.openGroup(TestCluster.GROUP);

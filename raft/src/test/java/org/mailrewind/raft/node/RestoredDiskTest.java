@@ -195,6 +195,22 @@ class RestoredDiskTest {
     }
 
     @Test
+    void nodeStartsWithoutSpaceForTheInodeRecord() throws IOException {
+        startCluster(1);
+        first.kill();
+        first.restoreFiles(first.copyDisk());
+        Files.createSymbolicLink(first.directory.resolve("log/inode.new"), Path.of("/dev/full"));
+        first.start();
+        cluster.append("full");
+
+        first.kill();
+        first.keepsRuntimeRecord = false;
+        first.start();
+        cluster.append("reboot");
+        cluster.waitForValues("old", "full", "reboot");
+    }
+
+    @Test
     void copiedSoleVoterServesOnlyIfTheRuntimeRecordOrTheOperatorConfirmsTheMove() throws IOException {
         startCluster(1);
         first.kill();
@@ -288,7 +304,7 @@ class RestoredDiskTest {
         first.kill();
         RuntimeRecord record = new RuntimeRecord(first.getRuntimeDirectory(), first.address);
         try (var _ = WriteAheadLog.open(
-                first.directory.resolve("log"), 1 << 16, record, () -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
+                first.directory.resolve("log"), 1 << 16, record, _ -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
             Continuity continuity = new Continuity(record, TestCluster.GROUP);
             ProbeResponse.Builder response = ProbeResponse.newBuilder().setTimeMs(System.currentTimeMillis());
             assertThat(continuity.revokeIfContradicted(first.address, response.build()))

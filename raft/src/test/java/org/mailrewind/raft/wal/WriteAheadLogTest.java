@@ -45,7 +45,7 @@ class WriteAheadLogTest {
                 directory,
                 segmentBytes,
                 new RuntimeRecord(null, new NodeAddress("node", 1)),
-                () -> {},
+                _ -> {},
                 (description, _) -> damageReports.add(description),
                 new SimpleMeterRegistry());
     }
