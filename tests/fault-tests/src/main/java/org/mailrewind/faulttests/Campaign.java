@@ -77,7 +77,8 @@ final class Campaign {
         MailboxSet mailboxSet = MailboxSet.generate(name + ".example", backgroundMailboxCount);
         List<MailboxHistory> mailboxes = mailboxSet.listAll();
         admin.createMailboxes(mailboxes.stream().map(MailboxHistory::address).toList());
-        Round round = new Round(mailboxSet, new Timelines(++generation, new ArrayList<>()));
+        List<Interval> forcedRecoveries = injector == null ? List.of() : injector.getForcedRecoveries();
+        Round round = new Round(mailboxSet, new Timelines(++generation, new ArrayList<>(), forcedRecoveries));
         JsonNode filter = admin.post("/filters", Map.of("source", EmailKind.buildFilter(generation)));
         admin.post("/snapshots", Map.of("name", name));
         List<String> rewindPoints =

@@ -1,41 +1,66 @@
 package org.mailrewind.faulttests.check;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Timelines;
 
 /** Requires the UID guarantees of RFC 9051 2.3.1.1, across front-ends and undos. */
 final class UidChecker implements Checker {
+    private static final Comparator<Listing> END_ORDER =
+            Comparator.comparingLong(listing -> listing.interval().endNanos());
+
     @Override
     public void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations) {
         mailbox.sortListingsByStart().stream()
                 .collect(Collectors.groupingBy(Listing::folder))
                 .values()
-                .forEach(listings -> checkFolder(listings, violations));
+                .forEach(listings -> {
+                    checkUidValidity(listings, timelines.forcedRecoveries(), violations);
+                    checkFolder(listings, violations);
+                });
+    }
+
+    /** UIDVALIDITY may only rise, and only once in each of {@code forcedRecoveries}. */
+    private static void checkUidValidity(
+            List<Listing> listings, List<Interval> forcedRecoveries, Consumer<Violation> violations) {
+        NavigableMap<Long, List<Listing>> listingsByUidValidity =
+                new TreeMap<>(listings.stream().collect(Collectors.groupingBy(Listing::uidValidity)));
+        Queue<Interval> unusedRecoveries = new ArrayDeque<>(forcedRecoveries);
+        while (listingsByUidValidity.size() > 1) {
+            Listing lower = listingsByUidValidity.pollFirstEntry().getValue().getLast();
+            Listing higher = Collections.min(listingsByUidValidity.firstEntry().getValue(), END_ORDER);
+            unusedRecoveries.removeIf(unused -> unused.precedes(lower.interval()));
+            Interval recovery = unusedRecoveries.poll();
+            if (recovery == null
+                    || higher.interval().precedes(recovery)
+                    || higher.interval().precedes(lower.interval())) {
+                violations.accept(new Violation(
+                        Promise.UID_VALIDITY_IS_CONSTANT,
+                        lower.describe() + " has UIDVALIDITY " + lower.uidValidity() + ", and " + higher.describe()
+                                + " has " + higher.uidValidity()));
+            }
+        }
     }
 
     private static void checkFolder(List<Listing> listings, Consumer<Violation> violations) {
         Map<Long, String> emailIdsByUid = new HashMap<>();
-        Queue<Listing> pending = new PriorityQueue<>(
-                Comparator.comparingLong(listing -> listing.interval().endNanos()));
+        Queue<Listing> pending = new PriorityQueue<>(END_ORDER);
         Listing previous = null;
         for (Listing listing : listings) {
-            if (listing.uidValidity() != listings.getFirst().uidValidity()) {
-                violations.accept(new Violation(
-                        Promise.UID_VALIDITY_IS_CONSTANT,
-                        listing.describe() + " has UIDVALIDITY " + listing.uidValidity() + " after "
-                                + listings.getFirst().uidValidity()));
-            }
             long lastUid = 0;
             for (Listing.Message message : listing.messages()) {
                 String firstId = emailIdsByUid.computeIfAbsent(message.uid(), _ -> message.emailId());

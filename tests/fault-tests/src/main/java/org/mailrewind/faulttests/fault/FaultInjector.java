@@ -24,6 +24,7 @@ import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.cluster.Node;
 import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.cluster.SystemCallFault;
+import org.mailrewind.faulttests.history.Interval;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,11 +55,17 @@ public final class FaultInjector {
     private final Sandbox sandbox;
     private final AdminClient admin;
     private final Random random;
+    private final List<Interval> forcedRecoveries = new ArrayList<>();
 
     public FaultInjector(Sandbox sandbox, AdminClient admin, Random random) {
         this.sandbox = sandbox;
         this.admin = admin;
         this.random = random;
+    }
+
+    /** Returns a live view of the runs of {@code cluster force-recover}. */
+    public List<Interval> getForcedRecoveries() {
+        return Collections.unmodifiableList(forcedRecoveries);
     }
 
     /** Chooses the node and does the slow preparations, so that {@link #injectFault} can hit a short undo phase. */
@@ -166,6 +173,7 @@ public final class FaultInjector {
             case DAMAGE_BEFORE_REPLACEMENTS -> replacePeersOfDamagedNode(node, peers, hold);
             case DAMAGED_LOG_TAIL_WITH_RESUME -> resumeWithDamagedLogTail(node, peers);
             case LOST_DISK_WITH_RESUME -> resumeWithoutLostDisk(node, peers, hold);
+            case FORCED_RECOVERY -> forceRecoveryWithoutLostDisk(node, peers, hold);
             case INTERRUPTED_RECOVERY -> interruptRecovery(node);
             case FLAPPING -> flapNodes();
             case READ_ERRORS, HUNG_DISK, SLOW_DISK -> holdDiskFault(kind, node, hold);
@@ -447,10 +455,28 @@ public final class FaultInjector {
     }
 
     /** Two of a group's three voters remain, so the more current one has every acknowledged write. */
-    private void resumeWithoutLostDisk(Node node, List<Node> peers, Runnable hold) throws IOException {
+    private static void crashAllAndEraseDisk(Node node, List<Node> peers) throws IOException {
         node.sendKillSignal();
         crashNodes(peers, false, node::awaitExit);
         node.getDisk().eraseData();
+    }
+
+    private void forceRecoveryWithoutLostDisk(Node node, List<Node> peers, Runnable hold) throws IOException {
+        crashAllAndEraseDisk(node, peers);
+        Waits.waitUntil("a plan in which only " + node + " is unreachable", () -> {
+            List<JsonNode> unreachable =
+                    admin.post("/cluster/force-recover", Map.of()).findValues("unreachable");
+            return !unreachable.isEmpty() && unreachable.stream().allMatch(names -> names.size() == 1);
+        });
+        long startNanos = System.nanoTime();
+        admin.runCommand("cluster", "force-recover", "--accept-data-loss");
+        forcedRecoveries.add(Interval.endNow(startNanos));
+        hold.run();
+        node.start();
+    }
+
+    private void resumeWithoutLostDisk(Node node, List<Node> peers, Runnable hold) throws IOException {
+        crashAllAndEraseDisk(node, peers);
         Waits.waitUntil(
                 "every group to resume",
                 () -> admin.post("/cluster/resume", Map.of())

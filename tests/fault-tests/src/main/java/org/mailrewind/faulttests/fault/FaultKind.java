@@ -71,7 +71,9 @@ public enum FaultKind {
     /** The target's free space falls below its reserve, but not to zero. */
     LOW_DISK(false),
     /** All storage nodes crash, the target's disk is lost, and the operator runs {@code cluster resume}. */
-    LOST_DISK_WITH_RESUME(false);
+    LOST_DISK_WITH_RESUME(false),
+    /** The same with {@code cluster force-recover}, which may raise each UIDVALIDITY but must lose no write. */
+    FORCED_RECOVERY(false);
 
     private final boolean applicableToFrontend;
 

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The filter generation that a round's mailboxes started with, and the undos of that round, oldest first. */
-public record Timelines(int initialGeneration, List<UndoHistory> undos) {
+/** The filter generation that a round's mailboxes started with, that round's undos, and all forced recoveries, oldest first. */
+public record Timelines(int initialGeneration, List<UndoHistory> undos, List<Interval> forcedRecoveries) {
     /** Returns the timelines of one mailbox, in which an undo that must not change it counts as aborted. */
     public Timelines restrictTo(String address) {
         return new Timelines(
@@ -18,7 +18,8 @@ public record Timelines(int initialGeneration, List<UndoHistory> undos) {
                 undos.stream()
                         .map(undo ->
                                 undo.repair().unaffectedAddresses().contains(address) ? undo.withoutCommit() : undo)
-                        .toList());
+                        .toList(),
+                forcedRecoveries);
     }
 
     /**

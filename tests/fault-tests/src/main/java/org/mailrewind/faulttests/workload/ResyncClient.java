@@ -38,6 +38,12 @@ final class ResyncClient {
         unfetchedUids.clear();
         try (ImapClient session = new ImapClient(frontend, history.address(), null)) {
             ImapClient.Selection selection = qresync ? selectWithQresync(session) : selectWithCondstore(session);
+            if (modSeq > 0 && selection.uidValidity() != uidValidity) {
+                // The next call starts with an empty cache, and records the new value for UidChecker.
+                messagesByUid.clear();
+                modSeq = 0;
+                return;
+            }
             if (!unfetchedUids.isEmpty()) {
                 String uidSet = unfetchedUids.stream().map(String::valueOf).collect(Collectors.joining(","));
                 applyResponses(session.fetchMessages(uidSet, false), selection);

@@ -33,6 +33,7 @@ class CheckerTest {
     private static final String SUBJECT = "delivered1";
 
     private final MailboxHistory mailbox = new MailboxHistory("ann@example.com");
+    private final List<Interval> forcedRecoveries = new ArrayList<>();
     private final List<UndoHistory> undos = new ArrayList<>();
 
     @Test
@@ -387,6 +388,36 @@ class CheckerTest {
         assertThat(listBrokenPromises()).containsExactly(Promise.IDENTITY_IS_STABLE, Promise.BYTES_ARE_INTACT);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "15, 1, 2, 2, true",
+        "20, 1, 1, 2, true",
+        "5, 1, 2, 2, false",
+        "25, 1, 2, 2, false",
+        "15, 2, 1, 1, false",
+        "15, 1, 2, 1, false",
+        "20, 1, 2, 3, false"
+    })
+    void uidValidityMayRiseOnceInAForcedRecovery(
+            long recoveryMillis, long firstValue, long secondValue, long thirdValue, boolean isValid) {
+        forcedRecoveries.add(toInterval(recoveryMillis, recoveryMillis + 1));
+        long startMillis = 0;
+        for (long uidValidity : List.of(firstValue, secondValue, thirdValue)) {
+            startMillis += 10;
+            mailbox.listings()
+                    .add(new Listing(
+                            "INBOX",
+                            "frontend1",
+                            toInterval(startMillis, startMillis + 1),
+                            uidValidity,
+                            1,
+                            false,
+                            List.of()));
+        }
+        assertThat(listBrokenPromises().contains(Promise.UID_VALIDITY_IS_CONSTANT))
+                .isEqualTo(!isValid);
+    }
+
     @Test
     void uidsMustAscendUnderOneValidity() {
         addDelivery(EmailKind.STABLE, Outcome.UNKNOWN);
@@ -674,7 +705,7 @@ class CheckerTest {
         List<Promise> promises = new ArrayList<>();
         checker.check(
                 mailbox,
-                new Timelines(2, undos).restrictTo(mailbox.address()),
+                new Timelines(2, undos, forcedRecoveries).restrictTo(mailbox.address()),
                 violation -> promises.add(violation.promise()));
         return promises;
     }

@@ -91,8 +91,8 @@ class SmtpClientTest {
                 .toList();
         mailbox.listings().add(new Listing("INBOX", "frontend1", new Interval(2, 3), 1, 0, true, messages));
         List<Promise> promises = new ArrayList<>();
-        Checker.SAFETY.forEach(checker ->
-                checker.check(mailbox, new Timelines(2, List.of()), violation -> promises.add(violation.promise())));
+        Checker.SAFETY.forEach(checker -> checker.check(
+                mailbox, new Timelines(2, List.of(), List.of()), violation -> promises.add(violation.promise())));
         return promises;
     }
 }
