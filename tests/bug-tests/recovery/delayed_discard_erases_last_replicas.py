@@ -57,6 +57,10 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                            check=True)
         time.sleep(15)
         log_progress(cluster.describe_status())
+        # The replica that awaits a second copy keeps the email anyway, so the mailbox does not show the other's erasure.
+        conflict_count = sum("shard 0" in problem and "conflict" in problem for problem in cluster.get_status()["problems"])
+        if conflict_count != 2:
+            return f"{conflict_count} of 2 replicas have kept their history"
         log_progress(cluster.run_command("cluster", "force-recover", "--accept-data-loss", check=False))
         inbox = poll_until(lambda: cluster.try_read_inbox(ADDRESS), 15, 1) or {}
         if "shared" in inbox.values() or find_bytes(cluster.directory, "*.mailrewind,S=*", b"Subject: shared"):

@@ -14,7 +14,7 @@ import argparse
 import sys
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, poll_until, run_main, wait_until
+from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main, wait_until
 
 ADDRESS = "user@example.org"
 
@@ -38,7 +38,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(1)
         if not arguments.control:
-            cluster.restore_data_directory(1, cluster.directory / "backup", arguments.scenario)
+            cluster.restore_data_directory(1, cluster.directory / "backup",
+                                           RESTORE_METHODS_BY_SCENARIO[arguments.scenario])
             cluster.seed_numbers = [1]
         cluster.start_node(1)
         wait_until(lambda: cluster.get_readiness(1), 60, "the admin port of storage1")

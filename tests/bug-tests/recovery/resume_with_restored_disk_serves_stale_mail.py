@@ -14,7 +14,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, run_main
+from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, run_main
 
 ADDRESS = "user@example.org"
 
@@ -36,7 +36,8 @@ def run_scenario(arguments):
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(2)
         if not arguments.control:
-            cluster.restore_data_directory(2, cluster.directory / "backup", arguments.scenario)
+            cluster.restore_data_directory(2, cluster.directory / "backup",
+                                           RESTORE_METHODS_BY_SCENARIO[arguments.scenario])
         cluster.start_node(2)
         cluster.start_node(3)
         cluster.wait_until_leaderless(2, 3)

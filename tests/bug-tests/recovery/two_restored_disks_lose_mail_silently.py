@@ -14,7 +14,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, poll_until, run_main
+from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main
 
 ADDRESS = "user@example.org"
 
@@ -37,7 +37,8 @@ def run_scenario(arguments):
         for number in numbers:
             if arguments.scenario != "same-boot":
                 cluster.simulate_reboot(number)
-            cluster.restore_data_directory(number, cluster.directory / f"backup{number}", arguments.scenario)
+            cluster.restore_data_directory(number, cluster.directory / f"backup{number}",
+                                           RESTORE_METHODS_BY_SCENARIO[arguments.scenario])
         for number in (1, 2, 3):
             cluster.start_node(number)
         inbox = poll_until(lambda: cluster.try_read_inbox(ADDRESS), 45, 1)

@@ -49,6 +49,8 @@ def run_scenario(arguments):
         if not poll_until(lambda: cluster.get_status().get("serving"), 60):
             return "clocks that agree do not serve" if is_majority_wrong else None
         addresses = [address for address in ADDRESSES if cluster.try_deliver(address, "stamped") == 250]
+        if is_majority_wrong and not addresses:
+            return "clocks that agree defer every delivery"
         delivery_time = time.time() + (86_400 if is_majority_wrong else 0)
         restart_nodes(cluster, ())
         wrong = [address for address in addresses if abs(read_arrival_time(cluster, address) - delivery_time) > 60]
