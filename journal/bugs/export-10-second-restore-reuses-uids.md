@@ -10,6 +10,10 @@ The destination's value is not always new. It is lower if the exported one is ah
 mailboxes were created within seconds. An unused folder then gets the exported value plus a random step below 2^20. A fixed step would give two restores the same value.
 With the random one, two such restores collide once in a million, and the second value can be the lower one.
 
+**Open (export-11).** A forced recovery puts UIDVALIDITY 64 million seconds ahead of the clock, so that case lasts two years: see
+`second_restore_lowers_uid_validity.py`. A step of the seconds since the export would order the restores of one export, but not those of two.
+A step of the seconds since a fixed origin would use 64 million values per restore, and exhaust them after about 38 generations.
+
 **Cost.** Clients download a restored mailbox again by default.
 
 **Tests.** `MaildirImportIT.restoreRaisesTheUidValidityUnlessItKeepsTheUids` fails with 0.3.0. `operator/restore_after_burst_reuses_uids` now exits with 0.

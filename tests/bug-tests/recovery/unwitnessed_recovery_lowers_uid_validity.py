@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""UIDVALIDITY falls if the survivor of a forced recovery is lost before any other replica has contacted it (proof-5).
+
+Trigger:  the shard is recovered by force from storage3, and a client reads its new UIDVALIDITY. storage3 is lost, and the other
+          nodes return. resumed: the operator runs `cluster resume`. emptied: storage3 starts with an empty disk.
+          With --control, the operator runs `cluster force-recover` instead.
+Expected: the UIDVALIDITY of INBOX never falls (RFC 9051, section 2.3.1.1).
+Got:      it returns to its value from before the recovery.
+"""
+
+import argparse
+import shutil
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from cluster_harness import Cluster, run_main
+from recovery_from_conflicting_majority_is_not_lossy import ADDRESS, read_uid_validity
+
+
+def run_scenario(arguments: argparse.Namespace) -> str | None:
+    with Cluster(arguments.base_port) as cluster:
+        cluster.start_cluster()
+        cluster.create_mailboxes([ADDRESS])
+        cluster.deliver_email(ADDRESS, "shared")
+        time.sleep(1)
+        cluster.kill_nodes(1, 2)
+        cluster.wait_until_leaderless(3)
+        cluster.run_command("cluster", "force-recover", "--accept-data-loss")
+        cluster.read_inbox(ADDRESS)
+        recovered_value = read_uid_validity(cluster)
+        cluster.kill_nodes(3)
+        for number in (1, 2):
+            cluster.start_node(number)
+        cluster.wait_until_leaderless(1, 2)
+        if arguments.control:
+            cluster.run_command("cluster", "force-recover", "--accept-data-loss")
+        elif arguments.scenario == "resumed":
+            cluster.resume_cluster()
+        else:
+            shutil.rmtree(cluster.get_data_directory(3))
+            cluster.start_node(3)
+        cluster.read_inbox(ADDRESS)
+        final_value = read_uid_validity(cluster)
+        return None if final_value > recovered_value else f"UIDVALIDITY was {recovered_value}, and is now {final_value}"
+
+
+if __name__ == "__main__":
+    run_main(run_scenario, __doc__, 22400, lambda parser: parser.add_argument(
+        "--scenario", choices=("resumed", "emptied"), default="resumed"))
