@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -21,7 +20,6 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** Which emails an undo replays, which of them form a family, and from which state. */

@@ -79,9 +79,9 @@ final class TestMailbox implements ReplaySource, RepairFilter {
             verb.addMessages(nameMessage(id));
         }
         if (verb.hasDeleteFolder()) {
-verb.getDeleteFolderBuilder().setFolderId(position + 1);
-}
-HistoryRecord.Builder builder = HistoryRecord.newBuilder()
+            verb.getDeleteFolderBuilder().setFolderId(position + 1);
+        }
+        HistoryRecord.Builder builder = HistoryRecord.newBuilder()
                 .setPosition(++position)
                 .setTimeMs(timeMs)
                 .setVerb(verb);
@@ -95,10 +95,15 @@ HistoryRecord.Builder builder = HistoryRecord.newBuilder()
             verb.getMessagesList().forEach(named -> shownBodies.add(new MessageId(named.getMessageId())));
         }
         if (verb.hasDeleteFolder()) {
-// InMemoryMailbox has no folder ids, so a deleted folder's id is the position of its deletion.
-state.listMessages().stream().filter(message -> message.guard() != null && message.guard().isHomeDeleted() && message.guard().deletedHomeId() == 0).forEach(message -> state.putMessage(message.withGuard(message.guard().withDeletedHome(position))));
-}
-history.add(record);
+            // InMemoryMailbox has no folder ids, so a deleted folder's id is the position of its deletion.
+            state.listMessages().stream()
+                    .filter(message -> message.guard() != null
+                            && message.guard().isHomeDeleted()
+                            && message.guard().deletedHomeId() == 0)
+                    .forEach(message ->
+                            state.putMessage(message.withGuard(message.guard().withDeletedHome(position))));
+        }
+        history.add(record);
         serializedHistory.put(position, record.toByteArray());
         if (verb.hasAppend() && FamilyVerb.hasSource(record.getVerb())) {
             originalsByEmail.put(
