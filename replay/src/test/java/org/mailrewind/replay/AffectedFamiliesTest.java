@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -21,7 +20,6 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.PendingReturn;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** Which emails an undo replays, which of them form a family, and from which state. */
@@ -75,12 +73,7 @@ class AffectedFamiliesTest extends ReplayScenario {
         MessageId id = mailbox.deliver("Junk");
         mailbox.log(moveTo("Archive"), id);
         repairFilter("Work");
-        Verb.Builder deletion = TestVerbs.deleteFolder("Work", false);
-        deletion.getDeleteFolderBuilder().setFolderId(7);
-        Repair cancellation = createCancellation(mailbox.log(deletion));
-        // InMemoryMailbox has no folder ids.
-        Message message = mailbox.state.getMessage(id);
-        mailbox.state.putMessage(message.withGuard(message.guard().withDeletedHome(7)));
+        Repair cancellation = createCancellation(mailbox.log(TestVerbs.deleteFolder("Work", false)));
         mailbox.runUndo(cancellation);
         deleteMessage(id);
         assertMessages("Work");

@@ -78,6 +78,9 @@ final class TestMailbox implements ReplaySource, RepairFilter {
         for (MessageId id : ids) {
             verb.addMessages(nameMessage(id));
         }
+        if (verb.hasDeleteFolder()) {
+            verb.getDeleteFolderBuilder().setFolderId(position + 1);
+        }
         HistoryRecord.Builder builder = HistoryRecord.newBuilder()
                 .setPosition(++position)
                 .setTimeMs(timeMs)
@@ -90,6 +93,15 @@ final class TestMailbox implements ReplaySource, RepairFilter {
         HistoryRecord record = LiveVerbs.apply(state, builder);
         if (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY) {
             verb.getMessagesList().forEach(named -> shownBodies.add(new MessageId(named.getMessageId())));
+        }
+        if (verb.hasDeleteFolder()) {
+            // InMemoryMailbox has no folder ids, so a deleted folder's id is the position of its deletion.
+            state.listMessages().stream()
+                    .filter(message -> message.guard() != null
+                            && message.guard().isHomeDeleted()
+                            && message.guard().deletedHomeId() == 0)
+                    .forEach(message ->
+                            state.putMessage(message.withGuard(message.guard().withDeletedHome(position))));
         }
         history.add(record);
         serializedHistory.put(position, record.toByteArray());

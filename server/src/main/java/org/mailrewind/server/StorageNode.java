@@ -2,11 +2,13 @@ package org.mailrewind.server;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.admin.AdminServer;
@@ -38,8 +40,8 @@ import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.server.config.ScannerSettings;
 import org.mailrewind.server.config.StorageSettings;
 import org.mailrewind.shard.ShardHost;
-import org.mailrewind.shard.UndoService;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
@@ -107,8 +109,9 @@ final class StorageNode {
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {
-        RaftSettings defaults =
-                RaftSettings.defaults(configuration.dataDirectory().resolve("raft"));
+        RaftSettings defaults = RaftSettings.defaults(new DataDirectory(configuration.dataDirectory())
+                .getRaftDirectory()
+                .root());
         StorageSettings storage = configuration.storage();
         return new RaftSettings(
                 defaults.directory(),
@@ -155,7 +158,18 @@ final class StorageNode {
 
         @Override
         public void prepareRecovery(ForceRecoverRequest request) {
-            host.setRecoveryComplete(request.getGroup(), request.getIsComplete());
+            host.prepareRecovery(request.getGroup(), request.getIsComplete(), request.getPrecedingFilterVersion());
+        }
+
+        @Override
+        public void setWritesDeferred(int shard, boolean isDeferred) {
+            host.setWritesDeferred(shard, isDeferred);
+        }
+
+        @Override
+        public long stop(int shard) throws IOException {
+            host.stopReplica(shard);
+            return host.getLastLogTerm(shard);
         }
 
         @Override
@@ -176,6 +190,11 @@ final class StorageNode {
         @Override
         public Set<Integer> list() throws IOException {
             return host.listStoredShards();
+        }
+
+        @Override
+        public Optional<Duration> findScrubAge() {
+            return host.findScrubAge();
         }
 
         @Override

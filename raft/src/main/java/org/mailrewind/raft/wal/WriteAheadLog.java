@@ -102,18 +102,18 @@ public final class WriteAheadLog implements Closeable {
             Path directory,
             int segmentBytes,
             RuntimeRecord runtimeRecord,
-            RuntimeRecord.RestoreListener restoreListener,
+            RuntimeRecord.VerdictListener verdictListener,
             DamageListener damageListener,
             MeterRegistry registry)
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, segmentBytes);
         LogRecovery recovery = new LogRecovery(files, damageListener);
-        PositionFile syncedFile = new PositionFile(directory.resolve("synced"));
+        PositionFile syncedFile = new PositionFile(directory.resolve(SyncedPosition.FILE_NAME));
         recovery.run(SyncedPosition.readFrom(syncedFile));
         boolean intact = !recovery.damaged
                 && recovery.groups.values().stream()
                         .allMatch(group -> group.getLastContiguousIndex() == group.getLastIndex());
-        runtimeRecord.attachLog(directory, recovery.logEnd, intact, restoreListener);
+        runtimeRecord.attachLog(directory, recovery.logEnd, intact, verdictListener);
         WriteAheadLog log = new WriteAheadLog(files, syncedFile, runtimeRecord, segmentBytes, recovery, registry);
         files.fillSpare();
         log.lock.lock();
