@@ -134,8 +134,7 @@ class MailboxTestsReplayTest extends UndoFixture {
         deliverEmail("spam", MESSAGE_ID);
         Point between = createSnapshot();
         deliverEmail("good", MESSAGE_ID);
-        runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES));
-        featureLevel = FeatureLevel.LATEST;
+        runUndoAcrossUpgrade(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES));
 
         runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES).setSince(between));
 
@@ -148,8 +147,7 @@ class MailboxTestsReplayTest extends UndoFixture {
         deliverEmail("spam", MESSAGE_ID);
         Point between = createSnapshot();
         deliverEmail("good", MESSAGE_ID);
-        runUndo(createFilterRepair(DISCARD_DUPLICATES));
-        featureLevel = FeatureLevel.LATEST;
+        runUndoAcrossUpgrade(createFilterRepair(DISCARD_DUPLICATES));
 
         runUndo(createFilterRepair(DISCARD_SPAM + DISCARD_DUPLICATES).setUntil(between));
 
@@ -174,8 +172,7 @@ class MailboxTestsReplayTest extends UndoFixture {
         deliverEmail("first", MESSAGE_ID);
         Point between = createSnapshot();
         deliverEmail("second", MESSAGE_ID);
-        runUndo(createFilterRepair(DISCARD_DUPLICATES));
-        featureLevel = FeatureLevel.LATEST;
+        runUndoAcrossUpgrade(createFilterRepair(DISCARD_DUPLICATES));
 
         runUndo(createFilterRepair(DISCARD_DUPLICATES).setUntil(between));
 
@@ -191,8 +188,7 @@ class MailboxTestsReplayTest extends UndoFixture {
         deliverEmail("first", MESSAGE_ID);
         Point between = createSnapshot();
         deliverEmail("second", MESSAGE_ID);
-        runUndo(createFilterRepair(repaired));
-        featureLevel = FeatureLevel.LATEST;
+        runUndoAcrossUpgrade(createFilterRepair(repaired));
 
         runUndo(createFilterRepair(repaired).setUntil(between));
 

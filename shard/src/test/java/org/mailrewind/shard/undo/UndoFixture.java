@@ -119,6 +119,14 @@ abstract class UndoFixture {
         return totals;
     }
 
+    /** Gives a new undo the rules version of the present level, and commits it at the latest level, below which no cutover is built. */
+    void runUndoAcrossUpgrade(Repair.Builder repair) {
+        replayUndo(repair);
+        featureLevel = FeatureLevel.LATEST;
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        verifyUndo();
+    }
+
     UndoTotals replayUndo(Repair.Builder repair) {
         directive.setUndo(directive.getUndo() + 1).setRepair(repair);
         return runStep(UndoStep.UNDO_STEP_REPLAY).getTotals();
