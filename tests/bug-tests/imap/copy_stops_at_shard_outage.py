@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A COPY of more than 500 messages stays partly applied if its shard is unavailable for a few seconds.
 
-Trigger: the storage nodes are paused for 5 s once the first page of a COPY of 16,384 messages has applied. The control pauses none.
-Expected: OK, and every message in the destination (RFC 9051 6.4.7). Got: BYE, and some messages.
+Trigger: the storage nodes are paused for 5 s once the first page of a COPY of 131,072 messages has applied. The control pauses none.
+Expected: every message once, after a retry if the COPY failed (RFC 9051 6.4.7). Got: some messages twice.
 """
 
 import os
@@ -11,10 +11,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import Cluster, SetupError, build_email, run_script
+from harness import Cluster, SetupError, build_email, run_script, wait_for_copy_pages
 
 ADDRESS = "user@example.com"
-DOUBLING_COUNT = 14
+DOUBLING_COUNT = 17
 
 
 def check_behaviour(cluster: Cluster, control: bool) -> str | None:
@@ -29,11 +29,10 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
     def count_copies() -> int:
         return int(observer.require_ok("STATUS Archive (MESSAGES)").find_all(rb"MESSAGES (\d+)")[0])
 
+    session.require_ok("COPY 1:501 Drafts")  # It waits until the stage of the previous COPY is folded.
     [tag] = session.send_commands("COPY 1:* Archive")
-    deadline = time.monotonic() + 60
-    while (copy_count := count_copies()) == 0:
-        if time.monotonic() > deadline:
-            raise SetupError("no page of the COPY applied within 60 s")
+    wait_for_copy_pages()
+    copy_count = count_copies()
     if copy_count > 1 << (DOUBLING_COUNT - 1):
         raise SetupError(f"the COPY had {copy_count} messages before the pause")
     try:
@@ -43,7 +42,10 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
     finally:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGCONT)
-    session.read_reply(tag)
+    if session.read_reply(tag).status != "OK":
+        session = cluster.open_session(ADDRESS)
+        session.require_ok("SELECT INBOX")
+        session.require_ok("COPY 1:* Archive")
     time.sleep(5)
     copy_count = count_copies()
     return None if copy_count == 1 << DOUBLING_COUNT else f"Archive has {copy_count} of {1 << DOUBLING_COUNT} messages"

@@ -15,7 +15,7 @@ import urllib.request
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from harness import HOST, Cluster, ImapClient, SetupError, build_email, run_script
+from harness import HOST, Cluster, ImapClient, SetupError, build_email, run_script, wait_for_copy_pages
 
 ADDRESS = "user@example.com"
 DOUBLING_COUNT = 17
@@ -57,11 +57,10 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
     cluster.run_cli("undo", "replay")
     session.require_ok("NOOP")
 
+    session.require_ok("COPY 1:501 Drafts")  # It waits until the stage of the previous COPY is folded.
     [tag] = session.send_commands("COPY 1:* Archive")
     deadline = time.monotonic() + 60
-    while count_messages(observer, "Archive") == 0:
-        if time.monotonic() > deadline:
-            raise SetupError("no page of the COPY applied within 60 s")
+    wait_for_copy_pages()
     initial_status = observer.require_ok("STATUS INBOX (UIDNEXT)").untagged
     start_commit(cluster)
     while observer.require_ok("STATUS INBOX (UIDNEXT)").untagged == initial_status:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 r"""One expunge in another session leaves a large COPY by sequence number half done, and closes its connection.
 
-Trigger: no undo and no fault. A session sends COPY 1:* Archive for 16,384 messages. Once its first page has applied,
+Trigger: no undo and no fault. A session sends COPY 1:* Archive for 131,072 messages. Once its first page has applied,
 another session expunges the last message. The control expunges the message after the COPY has completed.
 Expected: OK with every existing message copied, or NO with nothing copied (RFC 9051 6.4.7, RFC 2180 4.4).
 Got: BYE, with all pages but the last copied. The client's retry duplicates those messages.
@@ -10,10 +10,10 @@ Got: BYE, with all pages but the last copied. The client's retry duplicates thos
 import sys
 
 sys.dont_write_bytecode = True
-from harness import Cluster, ImapClient, build_email, run_script
+from harness import Cluster, ImapClient, build_email, run_script, wait_for_copy_pages
 
 ADDRESS = "user@example.com"
-DOUBLING_COUNT = 14
+DOUBLING_COUNT = 17
 MESSAGE_COUNT = 1 << DOUBLING_COUNT
 
 
@@ -32,8 +32,10 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
     session = cluster.open_session(ADDRESS)
     session.require_ok("SELECT INBOX")
 
+    session.require_ok("COPY 1:501 Drafts")  # It waits until the stage of the previous COPY is folded.
     [tag] = session.send_commands("COPY 1:* Archive")
-    while count_messages(other_session, "Archive") < (MESSAGE_COUNT if control else 1):
+    wait_for_copy_pages()
+    while control and count_messages(other_session, "Archive") < MESSAGE_COUNT:
         pass
     other_session.require_ok("EXPUNGE")
     reply = session.read_reply(tag)

@@ -13,7 +13,7 @@ import sys
 import urllib.request
 
 sys.dont_write_bytecode = True
-from harness import HOST, PASSWORD, Cluster, ImapClient, SetupError, build_email, run_script
+from harness import HOST, PASSWORD, Cluster, ImapClient, SetupError, build_email, run_script, wait_for_copy_pages
 
 ADDRESS = "user@example.com"
 DOUBLING_COUNT = 17
@@ -43,8 +43,10 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
         session.require_ok("COPY 1:* INBOX")
     other_session = cluster.open_session(ADDRESS)
 
+    session.require_ok("COPY 1:501 Drafts")  # It waits until the stage of the previous COPY is folded.
     copy_tag, status_tag = session.send_commands("COPY 1:* Archive", "STATUS Archive (MESSAGES)")
-    while count_messages(other_session, "Archive") < (MESSAGE_COUNT if control else 1):
+    wait_for_copy_pages()
+    while control and count_messages(other_session, "Archive") < MESSAGE_COUNT:
         pass
     set_password(cluster)
     reply = session.read_reply(copy_tag)

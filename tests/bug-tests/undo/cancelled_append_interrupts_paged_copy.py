@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 from misfiled_mail import ADDRESS
-from undo_support import Cluster, ImapSession, build_email, run_script
+from undo_support import Cluster, ImapSession, build_email, run_script, wait_for_copy_pages
 
 DOUBLING_COUNT = 17
 KEPT_MESSAGE_COUNT = (1 << DOUBLING_COUNT) + 1
@@ -36,12 +36,11 @@ def check(cluster: Cluster, is_control: bool) -> str | None:
     initial_status = observer.execute_command("STATUS INBOX (UIDNEXT)")
     with ThreadPoolExecutor() as executor:
         copy = executor.submit(session.execute_command, "COPY 1:* Archive")
-        while not copy.done() and count_copies(observer) == 0:
-            pass
+        wait_for_copy_pages()
         cluster.call_api("POST", "/undo/commit")
         while not copy.done() and observer.execute_command("STATUS INBOX (UIDNEXT)") == initial_status:
             pass
-        if not 0 < count_copies(observer) < KEPT_MESSAGE_COUNT:
+        if count_copies(observer) >= KEPT_MESSAGE_COUNT:
             raise RuntimeError("the cutover did not come between the pages of the COPY")
     copy_count = count_copies(observer)
     return None if copy_count in (0, KEPT_MESSAGE_COUNT) else f"the COPY ended after {copy_count} messages: {copy.exception()}"

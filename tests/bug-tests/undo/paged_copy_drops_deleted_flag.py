@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 from misfiled_mail import ADDRESS
-from undo_support import Cluster, ImapSession, build_email, run_script
+from undo_support import Cluster, ImapSession, build_email, run_script, wait_for_copy_pages
 
 DOUBLING_COUNT = 17
 LIVE_UID = (1 << DOUBLING_COUNT) + 1
@@ -38,14 +38,20 @@ def check(cluster: Cluster, is_control: bool) -> str | None:
     initial_status = observer.execute_command("STATUS INBOX (UIDNEXT)")
     with ThreadPoolExecutor() as executor:
         copy = executor.submit(session.execute_command, f"UID COPY 1:{REMOVED_UID} Archive")
-        while not copy.done() and (count_copies(observer) == 0 or is_control):
+        wait_for_copy_pages()
+        while not copy.done() and is_control:
             pass
         cluster.call_api("POST", "/undo/commit")
         while not copy.done() and observer.execute_command("STATUS INBOX (UIDNEXT)") == initial_status:
             pass
-        if not is_control and not 0 < count_copies(observer) < LIVE_UID:
+        if not is_control and count_copies(observer) >= LIVE_UID:
             raise RuntimeError("the cutover did not come between the pages of the COPY")
-    copy.result()
+    if "EXPUNGEISSUED" in str(copy.exception()):
+        if count_copies(observer) != 0:
+            return "the refused COPY has left messages in Archive"
+        session.execute_command(f"UID COPY 1:{REMOVED_UID} Archive")
+    else:
+        copy.result()
     session.execute_command("EXAMINE Archive")
     response = session.execute_command(f"UID FETCH {LIVE_UID} (FLAGS)")[0][0]
     return None if r"\Deleted" in response else f"the copy of UID {LIVE_UID} is {response}"

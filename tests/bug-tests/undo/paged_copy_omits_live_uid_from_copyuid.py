@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 from misfiled_mail import ADDRESS
-from undo_support import Cluster, ImapSession, build_email, run_script
+from undo_support import Cluster, ImapSession, build_email, run_script, wait_for_copy_pages
 
 DOUBLING_COUNT = 17
 REMOVED_UID = (1 << DOUBLING_COUNT) + 1
@@ -36,14 +36,20 @@ def check(cluster: Cluster, is_control: bool) -> str | None:
     initial_status = observer.execute_command("STATUS INBOX (UIDNEXT)")
     with ThreadPoolExecutor() as executor:
         copy = executor.submit(session.execute_command, f"UID COPY 1:{LIVE_UID} Archive")
-        while not copy.done() and (count_copies(observer) == 0 or is_control):
+        wait_for_copy_pages()
+        while not copy.done() and is_control:
             pass
         cluster.call_api("POST", "/undo/commit")
         while not copy.done() and observer.execute_command("STATUS INBOX (UIDNEXT)") == initial_status:
             pass
-        if not is_control and not 0 < count_copies(observer) < REMOVED_UID:
+        if not is_control and count_copies(observer) >= REMOVED_UID:
             raise RuntimeError("the cutover did not come between the pages of the COPY")
-    copy.result()
+    if "EXPUNGEISSUED" in str(copy.exception()):
+        if count_copies(observer) != 0:
+            return "the refused COPY has left messages in Archive"
+        session.execute_command(f"UID COPY 1:{LIVE_UID} Archive")
+    else:
+        copy.result()
     source_uids = re.search(r"COPYUID \d+ (\S+)", session.completion)[1]
     if re.split("[:,]", source_uids)[-1] == str(LIVE_UID):
         return None

@@ -13,10 +13,13 @@ public interface MailboxClient {
     /** A write of this many messages takes one page even if each has the most and the longest keywords. */
     int MIN_PAGE_MESSAGE_COUNT = 15;
 
+    /** Bounds a selection's size in the log, and the seeks that it costs the apply thread. */
+    int MAX_SELECTION_RANGE_COUNT = 1000;
+
     /**
      * Sends {@code request} to the shard's leader, retrying for up to 2 seconds. A write applies at most once.
-     * A Watch is retried until its own timeout, a CompleteDelivery with an unknown outcome for 2 minutes, and a page of a
-     * COPY that may have begun for 50 seconds, unless the future is cancelled.
+     * A Watch is retried until its own timeout. A CompleteDelivery or a {@code publish_copy} with an unknown outcome is
+     * retried for 2 minutes, unless the future is cancelled.
      *
      * <p>The future may complete on an event loop. It fails with {@link RefusedException} or {@link
      * UnavailableException}, so a response never has a {@code failure}.

@@ -26,6 +26,7 @@ public enum OperationType {
                     READ_EMAIL,
                     FIND_MESSAGES,
                     MEASURE_MESSAGES,
+                    LIST_RETIRED_UIDS,
                     CHARGE_LOGIN_BUCKET,
                     OPERATION_NOT_SET -> READ;
             case FETCH_MESSAGES -> CONDITIONAL_WRITE;
@@ -35,6 +36,8 @@ public enum OperationType {
                     APPEND,
                     STORE_FLAGS,
                     COPY,
+                    PUBLISH_COPY,
+                    DISCARD_COPY,
                     MOVE,
                     EXPUNGE,
                     CREATE_FOLDER,

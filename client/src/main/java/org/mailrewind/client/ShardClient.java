@@ -14,12 +14,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.legacy.UnstagedCopies;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RequestId;
-import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
@@ -36,11 +36,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** Covers the wait for a turn or for memory, and the filtering of the largest email. */
     private static final Duration LARGE_EMAIL_TIMEOUT = Duration.ofSeconds(60);
 
-    /** A delivery's completion that may have applied is repeated this long, since the sender's retry would be stored again. */
+    /** The last step of a delivery or COPY that may have applied is repeated this long, since a client's retry would apply again. */
     private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(2);
-
-    /** A COPY must not stop halfway (RFC 9051 6.4.7), so its pages wait out a failover. Its quota reservation lasts longer. */
-    private static final Duration COPY_PAGE_TIMEOUT = Duration.ofSeconds(50);
 
     public static final String REQUEST_TIMER_NAME = "mailrewind.shard.requests";
 
@@ -178,10 +175,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
                 start + MAILBOX_TIMEOUT.toNanos());
         call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
-        if (request.hasCompleteDelivery()) {
+        if (request.hasCompleteDelivery() || request.hasPublishCopy()) {
             call.resolutionDeadlineNanos = start + COMPLETION_TIMEOUT.toNanos();
-        } else if (request.hasCopy() && isPaged(request.getCopy().getSelection())) {
-            call.resolutionDeadlineNanos = start + COPY_PAGE_TIMEOUT.toNanos();
+        } else if (UnstagedCopies.isPage(request)) {
+            call.resolutionDeadlineNanos = start + UnstagedCopies.PAGE_TIMEOUT.toNanos();
             call.continuesCommand = request.getCopy().getSelection().getResumed();
         }
         call.responseConsumed = responseConsumed;
@@ -226,10 +223,6 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 .publishPercentiles(0.5, 0.99)
                 .distributionStatisticExpiry(Duration.ofSeconds(9))
                 .register(registry);
-    }
-
-    private static boolean isPaged(Selection selection) {
-        return selection.getResumed() || UidSet.fromProto(selection.getUids()).size() > MIN_PAGE_MESSAGE_COUNT;
     }
 
     private static <R> CompletableFuture<R> failWithoutShardMap() {

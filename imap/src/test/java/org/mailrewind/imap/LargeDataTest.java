@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.FeatureLevel;
 
 /** Emails, folders and commands that need several shard requests. */
 class LargeDataTest {
@@ -28,6 +30,11 @@ class LargeDataTest {
     private static final byte[] SMALL_EMAIL = "Subject: x\r\n\r\n".getBytes(UTF_8);
 
     private final String address = SERVER.createMailbox();
+
+    @AfterEach
+    void resetFeatureLevel() {
+        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
+    }
 
     @Test
     void pagedCopyOverQuotaCopiesNothing() throws IOException {
@@ -44,7 +51,8 @@ class LargeDataTest {
     }
 
     @Test
-    void pagedCopyReservesItsWholeSizeWithItsFirstPage() throws IOException {
+    void unstagedCopyReservesItsWholeSizeWithItsFirstPage() throws IOException {
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
         try (TestClient client = SERVER.logIn(address)) {
             fillInbox(client, 1024);
             SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
@@ -58,7 +66,8 @@ class LargeDataTest {
     }
 
     @Test
-    void pagedCopyCompletesIfMailboxFillsBetweenPages() throws IOException {
+    void unstagedCopyCompletesIfMailboxFillsBetweenPages() throws IOException {
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
         try (TestClient client = SERVER.logIn(address)) {
             fillInbox(client, 1024);
             SERVER.failRequests(

@@ -10,15 +10,21 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.FeatureLevel;
 
 /** Writes that take several pages, while a second session changes the mailbox. INBOX holds the UIDs 1 to 1024. */
 class PagedWriteTest {
+    /** Marks a test whose front-end is below the level of staged copies. */
+    private static final String LEVEL_3 = "level-3";
+
     @AutoClose
     private static final TestServer SERVER = new TestServer();
 
@@ -31,7 +37,8 @@ class PagedWriteTest {
     private TestClient other;
 
     @BeforeEach
-    void fillInbox() throws IOException {
+    void fillInbox(TestInfo test) throws IOException {
+        SERVER.setClientFeatureLevel(test.getTags().contains(LEVEL_3) ? FeatureLevel.RELEASE_0_3 : FeatureLevel.LATEST);
         client = SERVER.logIn(address);
         other = SERVER.logIn(address);
         client.appendMessages("INBOX", 1);
@@ -61,7 +68,10 @@ class PagedWriteTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"COPY 1:* Target", "UID MOVE 1:* Target", "RENAME INBOX Target"})
-    void transferContinuesIntoItsRenamedDestination(String command) throws IOException {
+    void unstagedTransferContinuesIntoItsRenamedDestination(String command) throws IOException {
+        if (command.startsWith("COPY")) {
+            SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
+        }
         if (!command.startsWith("RENAME")) {
             client.run("CREATE Target");
         }
@@ -75,7 +85,27 @@ class PagedWriteTest {
     }
 
     @Test
-    void copyLeavesNoMessageIfItsDestinationIsDeleted() throws IOException {
+    void stagedCopyUsesTheFolderThatHasTheNameAtItsPublication() throws IOException {
+        client.run("CREATE Target");
+        replaceTargetBeforeSecondPage(MailboxRequest::hasCopy);
+        client.run("COPY 1:* Target");
+        assertThat(List.of(countMessages("Saved"), countMessages("Target"))).containsExactly(0, 1026);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Source, NONEXISTENT", "Keep, TRYCREATE"})
+    void stagedCopyIsRefusedIfItsFolderIsDeleted(String folder, String code) throws IOException {
+        client.run("RENAME INBOX Source");
+        client.run("SELECT Source");
+        runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE " + folder);
+        assertThat(client.exchange("COPY 1:* Keep").getLast()).startsWith("t NO [" + code + "]");
+        other.run("CREATE " + folder);
+        assertThat(countMessages("Keep")).isEqualTo(folder.equals("Keep") ? 0 : 2);
+    }
+
+    @Test
+    @Tag(LEVEL_3)
+    void unstagedCopyLeavesNoMessageIfItsDestinationIsDeleted() throws IOException {
         client.run("CREATE Target");
         runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Target", "CREATE Target");
 
@@ -86,7 +116,8 @@ class PagedWriteTest {
     }
 
     @Test
-    void copyReportsItsCopiesIfItsSourceFolderIsDeleted() throws IOException {
+    @Tag(LEVEL_3)
+    void unstagedCopyReportsItsCopiesIfItsSourceFolderIsDeleted() throws IOException {
         client.run("RENAME INBOX Source");
         client.run("SELECT Source");
         runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Source");
@@ -111,7 +142,8 @@ class PagedWriteTest {
     }
 
     @Test
-    void copyThatHasBegunCompletesAndReportsAMessageThatLeaves() throws IOException {
+    @Tag(LEVEL_3)
+    void unstagedCopyThatHasBegunCompletesAndReportsAMessageThatLeaves() throws IOException {
         runBeforeSecondPage(MailboxRequest::hasCopy, "SELECT INBOX", "MOVE 1024 Trash");
 
         List<String> responses = client.run("COPY 1:* Archive");
@@ -122,7 +154,8 @@ class PagedWriteTest {
 
     /** Without the appended UID 1, only a scan finds another message of the email of UID 1000. */
     @Test
-    void copyThatHasBegunCompletesIfACutoverRemovesAnEmail() throws IOException {
+    @Tag(LEVEL_3)
+    void unstagedCopyThatHasBegunCompletesIfACutoverRemovesAnEmail() throws IOException {
         client.run("STORE 1 +FLAGS.SILENT \\Deleted");
         client.run("EXPUNGE");
         client.appendMessages("INBOX", 2);

@@ -227,9 +227,9 @@ class ShardContractTest {
         }
         AtomicInteger pageCount = new AtomicInteger();
         SERVER.failRequests(
-                request -> request.hasCopy() && pageCount.incrementAndGet() > 1,
+                request -> request.hasMove() && pageCount.incrementAndGet() > 1,
                 new RefusedException(FailureCode.FAILURE_CODE_OVER_QUOTA, "over quota"));
-        client.sendLine("t COPY 1:* Archive");
+        client.sendLine("t MOVE 1:* Archive");
         assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);
     }
 

@@ -214,7 +214,7 @@ public final class PendingReturns {
 
     private void putCopy(long position, int ordinal, Verb verb, PendingReturn source) {
         entries.put(
-                MessageId.of(position, ordinal),
+                Verbs.getCopyId(verb.getCopy(), position, ordinal),
                 verb.hasAppend() ? source.toBuilder().setEmailId(position).build() : source);
     }
 

@@ -153,7 +153,7 @@ public final class VerbApplier {
                         ? verb.getCopy().getDestination()
                         : verb.getAppend().getFolder();
                 ReplayMarks.Fallback fallback = new ReplayMarks.Fallback(
-                        MessageId.of(record.getPosition(), index),
+                        Verbs.getCopyId(verb.getCopy(), record.getPosition(), index),
                         new EmailId(verb.hasCopy() ? named.getEmailId() : record.getPosition()),
                         new EmailId(named.getEmailId()),
                         state.hasFolder(folder) ? folder : FolderNames.JUNK);
@@ -478,7 +478,12 @@ public final class VerbApplier {
             Message source = loadOrReinstate(named);
             if (source != null) {
                 Message copy = new Message(
-                        MessageId.of(position, ordinal), source.emailId(), destination, source.flags(), true, 0);
+                        Verbs.getCopyId(verb.getCopy(), position, ordinal),
+                        source.emailId(),
+                        destination,
+                        source.flags(),
+                        true,
+                        0);
                 state.putMessage(moveTo(useAsCopySource(source, named, copy), destination));
             }
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.model;
 
+import org.mailrewind.model.proto.Copy;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verb;
 
@@ -10,6 +11,11 @@ public final class Verbs {
     /** Returns the id of the email that the delivery at {@code position} files. */
     public static EmailId getEmailId(long position, Deliver deliver) {
         return new EmailId(deliver.getRepeatOf() == 0 ? position : deliver.getRepeatOf());
+    }
+
+    /** Returns the id of the message that the verb at {@code position} creates from its named message at {@code index}. */
+    public static MessageId getCopyId(Copy copy, long position, int index) {
+        return copy.getCopyIdsCount() == 0 ? MessageId.of(position, index) : new MessageId(copy.getCopyIds(index));
     }
 
     /** Returns whether a mail client issues the verb, which makes the messages that it names or creates seen. */

@@ -97,7 +97,7 @@ final class ChangedVerdicts {
             message.noChangeReason = switch (verb.getActionCase()) {
                 case MOVE -> classifyDestination(verb.getMove().getDestination());
                 case COPY ->
-                    new MessageId(message.id).getPosition() == record.getPosition()
+                    !record.getImages(index).hasBefore()
                             ? classifyDestination(verb.getCopy().getDestination())
                             : message.noChangeReason;
                 case EXPUNGE, PURGE, DELETE_FOLDER -> NoChangeReason.DELETED;

@@ -110,7 +110,8 @@ public final class MailboxReplay {
     /** Replays the mailbox's next record. Pass every record after the plan's start position, in order. */
     public void accept(RecordOutline outline) {
         long position = outline.getPosition();
-        if (position <= lastPosition) {
+        // The slices of a staged Copy share its position.
+        if (position < lastPosition || (position == lastPosition && outline.getAction() != Verb.ActionCase.COPY)) {
             throw new IllegalArgumentException("record " + position + " does not follow position " + lastPosition);
         }
         lastPosition = position;

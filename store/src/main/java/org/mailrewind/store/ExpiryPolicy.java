@@ -71,7 +71,8 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
                     // The horizon crosses an undo only whole, so the Cutover has expired too.
-                    case Keys.STAGED_RECORD -> new Decoder(value).readVarint() < horizon;
+                    case Keys.STAGED_RECORD ->
+                        new Decoder(value).readVarint() < horizon && !CopyRecords.isRetained(shard.rows, key, horizon);
                     default -> false;
                 };
     }

@@ -26,9 +26,10 @@ import org.mailrewind.store.kv.Rows;
  * One mailbox's history. A row also lists the UIDs that its verb changed in each folder, and links to that folder's
  * previous change, so the history serves as MODSEQ index and expunge log without another write per verb.
  *
- * <p>A staged Cutover can exceed the heap. A method that returns one whole throws as {@link MemoryMeter#accept} does if
+ * <p>A staged Cutover or Copy can exceed the heap. A method that returns one whole throws as {@link MemoryMeter#accept} does if
  * the memory budget cannot hold it, so the apply thread, and any reader that can, must use outlines. An outline is the
- * record without a staged Cutover's change records, folder records and layout events.
+ * record without a staged Cutover's change records, folder records and layout events, and without a staged Copy's
+ * messages and images.
  */
 public final class HistoryTable {
     /** Beyond these bounds, scanning the folder is cheaper than following its links. */
@@ -77,6 +78,18 @@ public final class HistoryTable {
             outline.getVerb().getCutover().getDiff().getChangesList().forEach(visitor);
         } else {
             staged.visitChanges(visitor);
+        }
+    }
+
+    /** Passes a staged Copy as records of bounded size that share its position, and any other outline as it is. */
+    public void visitSlices(HistoryRecord outline, Consumer<HistoryRecord> visitor) {
+        byte[] value = outline.getVerb().hasCopy() && outline.getVerb().getMessagesCount() == 0
+                ? rows.get(HISTORY, Keys.ofPosition(mailbox, outline.getPosition()))
+                : null;
+        if (value == null) {
+            visitor.accept(outline);
+        } else {
+            new CopyRecords(rows, mailbox, readPreamble(new Decoder(value))).visitSlices(outline, visitor);
         }
     }
 
@@ -273,15 +286,20 @@ public final class HistoryTable {
         }
     }
 
-    /** Grows {@code reservation} to cover a staged Cutover. */
+    /** Grows {@code reservation} to cover a staged record. */
     HistoryRecord decodeRecord(byte[] value, MemoryBudget.Reservation reservation) {
         long stageId = readPreamble(new Decoder(value));
-        return stageId == 0
-                ? decodeOutline(value)
-                : new StagedRecords(rows, mailbox, stageId).addTo(decodeOutline(value), new MemoryMeter(reservation));
+        HistoryRecord outline = decodeOutline(value);
+        if (stageId == 0) {
+            return outline;
+        }
+        MemoryMeter memory = new MemoryMeter(reservation);
+        return outline.getVerb().hasCopy()
+                ? new CopyRecords(rows, mailbox, stageId).readWholeRecord(outline, memory)
+                : new StagedRecords(rows, mailbox, stageId).addTo(outline, memory);
     }
 
-    private static HistoryRecord decodeOutline(byte[] value) {
+    static HistoryRecord decodeOutline(byte[] value) {
         Decoder in = new Decoder(value);
         readPreamble(in);
         return in.readMessage(HistoryRecord.parser());

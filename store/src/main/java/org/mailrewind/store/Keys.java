@@ -9,6 +9,7 @@ import org.mailrewind.store.kv.Encoder;
 public final class Keys {
     // META: a tag, then the fields.
     static final char COUNTERS = 'C';
+    static final char COPY_STAGE = 'K'; // mailbox id
     static final char LOST_CONTENT = 'L';
     static final char ACCOUNT = 'a'; // mailbox id
     static final char CLIENT = 'c'; // client id
@@ -47,7 +48,7 @@ public final class Keys {
     static final char LAYOUT = 'P'; // position; then the id of the stage that holds the events, if any
     static final char STAGE = 'Q';
     static final char STAGE_PROGRESS = 'R';
-    static final char STAGED_CHUNK = STAGE_PROGRESS; // folder id, chunk index; of release 0.1.0
+    static final char STAGED_CHUNK = STAGE_PROGRESS; // folder id, chunk index; of a COPY or release 0.1.0
     static final char OVERLAY = 'S'; // the tag and fields of another STATE row
     static final char STAGED_RECORD = 'T'; // stage id, kind, page index (in release 0.1.0, message or email id)
     static final char NOTICE = 'U'; // undo; then the section and the index of each page

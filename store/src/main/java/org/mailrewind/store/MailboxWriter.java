@@ -48,6 +48,8 @@ public final class MailboxWriter extends StoredMailbox {
     private final Placer placer;
     private @Nullable Overlay overlay;
     private @Nullable ReleasedStage releasedStage;
+    private @Nullable CopyStage copyStage;
+    private boolean hasCutoverStage;
     private Set<MessageId> forwardedIds = Set.of();
     private long position;
     /** The undo whose Cutover is being applied, or zero. */
@@ -167,6 +169,19 @@ public final class MailboxWriter extends StoredMailbox {
         return overlay;
     }
 
+    /** Returns the open stage if it is that of a COPY. It reads no row unless a stage is open. */
+    public @Nullable CopyStage findCopyStage() {
+        if (!hasOpenStage() || hasCutoverStage) {
+            return null;
+        }
+        if (copyStage == null) {
+            CopyProgress progress = CopyProgress.find(this);
+            hasCutoverStage = progress == null;
+            copyStage = progress == null ? null : new CopyStage(shard, this, progress);
+        }
+        return copyStage;
+    }
+
     /** Discards the stage if one is open, without reading any row otherwise. */
     public void discardStage() {
         if (hasOpenStage()) {
@@ -195,6 +210,10 @@ public final class MailboxWriter extends StoredMailbox {
         HistoryRecord completed =
                 HistoryRecorder.apply(new State(), record.setPosition(position).setTimeMs(shard.getTimeMs()));
         applyUnrewoundEffects(verb);
+        CopyStage stage = findCopyStage();
+        if (stage != null) {
+            stage.followVerb(completed);
+        }
         shard.counters.retainedBytes += history.append(completed, verbChanges.values(), publishedStageId);
         verbChanges.clear();
         head.version = position;
@@ -355,6 +374,10 @@ public final class MailboxWriter extends StoredMailbox {
             messages.replace(before, after);
         }
         cachedMessages.put(messageId, after);
+        CopyStage stage = findCopyStage();
+        if (stage != null && before != null) {
+            stage.followMessage(before, after);
+        }
         if (before != null && after != null && MessageTable.hasSameUid(before, after)) {
             if (!Flags.areEqual(before.flags(), after.flags())) {
                 recordChange(after, before, after);
@@ -394,6 +417,10 @@ public final class MailboxWriter extends StoredMailbox {
     private void updateUsage(EmailId emailId, UnaryOperator<Usage> change) {
         long addedBytes = emails.updateUsage(emailId, change);
         shard.counters.retainedBytes += addedBytes;
+        CopyStage stage = findCopyStage();
+        if (stage != null) {
+            stage.rows.followUsage(emailId, change);
+        }
         if (hasReleasedStage()) {
             getReleasedStage().mirrorUsage(emailId, change, addedBytes);
         }

@@ -71,6 +71,12 @@ public final class OverlayRows implements Rows {
         return base.get(STATE, toOverlayKey(key)) != null;
     }
 
+    /** Returns the value that the overlay gives a row, without reading the base. */
+    byte @Nullable [] findStagedValue(byte[] key) {
+        byte[] value = base.get(STATE, toOverlayKey(key));
+        return value == null || value.length == 0 ? null : toBaseValue(value);
+    }
+
     /** Drops the overlay's change of a row. */
     void revert(Family family, byte[] key) {
         if (isOverlaid(family, key)) {

@@ -113,6 +113,7 @@ public final class Reclaimer {
                         .delete(
                                 fields.readOrdered(),
                                 UploadTable.Upload.decode(value).chunkCount());
+            case Keys.STAGED_RECORD -> shard.counters.retainedBytes -= CopyRecords.getRetainedBytes(key, value);
             case Keys.FOLLOW_UP -> {
                 long undo = fields.readOrdered();
                 if (!fields.hasRemaining()) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.FieldSet;
 import org.mailrewind.store.segment.SegmentEntry;
@@ -37,7 +38,7 @@ public final class ReplayReader implements AutoCloseable {
         history = new HistoryRange(mailbox.rows, mailbox.id, segments == null ? null : segments.files.getRecentVerbs());
     }
 
-    /** Visits the records after {@code position}. */
+    /** Visits the records after {@code position}, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
             @Override
@@ -66,11 +67,16 @@ public final class ReplayReader implements AutoCloseable {
         Decoder in = new Decoder(bytes, start);
         if (HistoryTable.readPreamble(in) == 0) {
             visitor.visitRecord(bytes, in.getOffset(), end);
+            return;
+        }
+        byte[] value = Arrays.copyOfRange(bytes, start, end);
+        HistoryRecord outline = HistoryTable.decodeOutline(value);
+        if (outline.getVerb().hasCopy()) {
+            mailbox.history.visitSlices(
+                    outline, slice -> visitor.visitRecord(slice.toByteArray(), 0, slice.getSerializedSize()));
         } else {
             try (MemoryBudget.Reservation memory = HistoryTable.openReservation()) {
-                byte[] completed = mailbox.history
-                        .decodeRecord(Arrays.copyOfRange(bytes, start, end), memory)
-                        .toByteArray();
+                byte[] completed = mailbox.history.decodeRecord(value, memory).toByteArray();
                 visitor.visitRecord(completed, 0, completed.length);
             }
         }

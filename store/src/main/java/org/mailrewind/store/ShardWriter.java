@@ -220,7 +220,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         return counters.tracksArrivals() ? new Arrival(counters.position, counters.timeMs) : Arrival.UNKNOWN;
     }
 
-    /** Returns the position of a mailbox's next verb. The same command must write its history row, for good. */
+    /** Returns the position of a mailbox's next verb. No later command may write its history row. */
     public long allocatePosition(MailboxId mailbox, long previousPosition) {
         replaySegments.getRecentVerbs().addVerb(counters.position + 1, mailbox.value(), previousPosition);
         if (counters.indexedTimeMs != counters.timeMs) {

@@ -2,7 +2,6 @@ package org.mailrewind.imap.command;
 
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.concurrent.ThreadLocalRandom;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -11,9 +10,11 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TransferMessages;
+import org.mailrewind.imap.legacy.UnstagedTransfers;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
+import org.mailrewind.model.FeatureLevel;
 
 /** COPY and MOVE (RFC 6851), with COPYUID (RFC 4315). */
 record TransferCommand(MessageSet messages, String destination, boolean move) implements Command {
@@ -47,7 +48,9 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         UidSet uids = UidSet.fromProto(selection.getUids());
         Placed placed;
         try {
-            placed = transferPages(session, selection, uids);
+            placed = needsStage(session, uids)
+                    ? new AtomicCopy(session.getMailbox(), selection, destination).copyMessages()
+                    : transferPages(session, selection, uids);
         } catch (RefusedException e) {
             if (e.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_EMAIL && allowsExpunges()) {
                 // The same ranges succeed once the view has lost the missing messages.
@@ -82,6 +85,14 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         return "Done";
     }
 
+    private boolean needsStage(Session session, UidSet uids) {
+        return !move && uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT && isAtLevel4(session);
+    }
+
+    private static boolean isAtLevel4(Session session) {
+        return session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+    }
+
     private Placed transferPages(Session session, Selection selection, UidSet uids) {
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
         if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
@@ -95,31 +106,25 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
                 transfer.setDestinationId(response.getFolderId());
             });
         } catch (RefusedException e) {
-            // Deleting the source folder between two pages expunges the remaining messages, which a COPY leaves out.
-            if (move || placed.getUidsCount() == 0 || e.getCode() != FailureCode.FAILURE_CODE_NO_SUCH_FOLDER) {
+            if (move || !UnstagedTransfers.hasLostSourceFolder(placed, e)) {
                 throw e;
             }
         }
         return placed.build();
     }
 
-    /**
-     * Keeps a later page from being refused: it reserves the quota for copies of all {@code uids}, if the mailbox has a
-     * quota, and lets the shard refuse a missing message before anything is written.
-     */
+    /** Lets the shard refuse a missing message before anything is written. */
     private void prepareLaterPages(
             TransferMessages.Builder transfer, Session session, UidSet uids, boolean requireAll) {
         SelectedFolder folder = session.getSelectedFolder();
-        if (!move && session.getMailbox().readAccount().getQuotaBytes() != 0) {
-            transfer.getReservationBuilder()
-                    .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-                    .setTotalBytes(folder.measureMessages(uids, requireAll));
-            return;
-        }
         session.getMailbox().poll();
         UidSet absentUids = folder.findAbsentUids(uids);
-        if (!absentUids.isEmpty()) {
-            folder.measureMessages(absentUids, requireAll);
+        boolean hasRetiredUids = !absentUids.isEmpty() && folder.measureMessages(absentUids, requireAll) > 0;
+        if (!isAtLevel4(session)) {
+            UnstagedTransfers.checkRangeCount(uids, hasRetiredUids);
+            if (!move) {
+                UnstagedTransfers.reserveQuota(transfer, session, uids, requireAll);
+            }
         }
     }
 

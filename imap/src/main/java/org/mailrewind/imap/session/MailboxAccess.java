@@ -17,6 +17,7 @@ import org.mailrewind.client.UploadDeadline;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ClaimRecent;
 import org.mailrewind.client.proto.ConfirmSeenRequest;
+import org.mailrewind.client.proto.CopyStatus;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FolderChanges;
@@ -32,6 +33,7 @@ import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.Watch;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,6 +133,8 @@ public final class MailboxAccess {
             mayHaveWritten = hadWritten || e.getCode() == FailureCode.FAILURE_CODE_INTERNAL;
             throw e;
         }
+        // A page of a COPY has no visible effect before its publication.
+        mayHaveWritten = hadWritten || response.getCopyStatus() == CopyStatus.COPY_STATUS_APPLIED;
         try {
             receiveRemainingChanges();
         } catch (RefusedException | UnavailableException e) {
@@ -144,45 +148,28 @@ public final class MailboxAccess {
             Selection selection,
             Function<Selection, MailboxRequest.Builder> requestFactory,
             Consumer<MailboxResponse> responseConsumer) {
-        UidSet uids = UidSet.fromProto(selection.getUids());
-        UidSet unlistedRanges = UidSet.fromProto(selection.getUnlistedRanges());
-        UidSet spannedUids = UidSet.fromProto(selection.getSpannedUids());
-        UidSet copiedUids = UidSet.fromProto(selection.getCopiedUids());
-        boolean resumed = selection.getResumed();
-        do {
-            // The shard ends its page before the end of `uids` or `unlisted_ranges` if they were cut here, and it
-            // judges an unlisted range whole.
-            Selection.Builder page = selection.toBuilder()
-                    .setResumed(resumed)
-                    // A command that has begun must not stop halfway because another session expunges a message.
-                    .setRequireAll(selection.getRequireAll() && !resumed)
-                    .setUids(takeBatch(uids).toProto())
-                    .setUnlistedRanges(takeBatch(unlistedRanges).toProto())
-                    .clearSpannedUids();
-            UidSet spannedBatch = takeBatch(spannedUids);
-            if (!spannedBatch.isEmpty()) {
-                page.setSpannedUids(spannedBatch.toProto());
-                UidSet completedUids = UidSet.fromProto(selection.getUids()).subtract(uids);
-                if (!completedUids.isEmpty()) {
-                    page.setCompletedUids(takeBatch(completedUids).toProto());
-                }
-            }
-            if (selection.hasCopiedUids()) {
-                page.setCopiedUids(takeBatch(copiedUids).toProto());
-            }
+        SelectionPages pages = splitSelection(selection);
+        while (pages.hasPage()) {
+            Selection.Builder page = pages.buildPage();
+            // A command that has begun must not stop halfway because another session expunges a message.
+            page.setRequireAll(page.getRequireAll() && !page.getResumed());
             MailboxResponse response = write(requestFactory.apply(page.build()));
             responseConsumer.accept(response);
-            resumed = true;
-            long resumeUid = getResumeUid(response, UidSet.ALL);
-            uids = uids.startingAt(resumeUid);
-            unlistedRanges = unlistedRanges.startingAt(resumeUid);
-            if (response.getUnlistedRangeRejected()) {
-                unlistedRanges = unlistedRanges.startingAt(unlistedRanges.getLast(0) + 1);
-            }
-            copiedUids = copiedUids.startingAt(resumeUid);
-            spannedUids =
-                    spannedUids.subtract(spannedBatch).union(UidSet.fromProto(response.getRemainingSpannedUids()));
-        } while (!uids.isEmpty() || !unlistedRanges.isEmpty() || !spannedUids.isEmpty());
+            pages.advancePage(response);
+        }
+    }
+
+    public SelectionPages splitSelection(Selection selection) {
+        UidAliases aliases = new UidAliases();
+        if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4) && UidAliases.exceedsOneRequest(selection)) {
+            readBeforeWrite(() -> aliases.readAliases(this, selection));
+        }
+        return new SelectionPages(selection, aliases);
+    }
+
+    /** Frees the mailbox for the next large COPY. It does not wait, since the shard also discards an idle stage. */
+    public void discardCopy(long stageId) {
+        var _ = startCall(MailboxRequest.newBuilder().setDiscardCopy(stageId));
     }
 
     /** A response without {@code unseen_uids} has logged nothing, so the command may still end with NO. */

@@ -23,6 +23,7 @@ import org.mailrewind.raft.HaltException;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.CopyStage;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
@@ -88,6 +89,8 @@ final class CommandApplier {
                 new Reclaimer(shard, command.getReclaim().getWindowMs())
                         .reclaim(command.getReclaim().getCandidatesList());
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
+            case DISCARD_ABANDONED_COPY ->
+                CopyStage.discardIfAbandoned(shard, new MailboxId(command.getDiscardAbandonedCopy()));
             case FOLLOW_UP -> FollowUps.deliver(shard, command.getFollowUp());
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
             case RECORD_GAP -> new GapCommands(shard).recordGap(command.getRecordGap(), undoApplier);
@@ -175,12 +178,18 @@ final class CommandApplier {
                 ? Refusals.requireMailbox(stored, request.getAddress())
                 : Refusals.requireMailbox(stored, request);
         VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
-        MessageCommands messages = new MessageCommands(log, Integer.toUnsignedLong(command.getTruncationUid()));
+        long truncationUid = Integer.toUnsignedLong(command.getTruncationUid());
+        MessageCommands messages = new MessageCommands(log, truncationUid);
         return switch (request.getOperationCase()) {
             case FETCH_MESSAGES -> messages.fetch(request.getFetchMessages());
             case STORE_FLAGS -> messages.storeFlags(request.getStoreFlags());
             case CONFIRM_SEEN -> messages.confirmSeen(request.getConfirmSeen());
-            case COPY -> messages.copy(request.getCopy());
+            case COPY ->
+                request.getCopy().getStageId() == 0
+                        ? messages.copy(request.getCopy())
+                        : new CopyCommands(log, truncationUid).copyPage(request.getCopy());
+            case PUBLISH_COPY -> new CopyCommands(log, 0).publishStage(request.getPublishCopy());
+            case DISCARD_COPY -> new CopyCommands(log, 0).discardStage(request.getDiscardCopy());
             case MOVE -> messages.move(request.getMove());
             case EXPUNGE -> messages.expunge(request.getExpunge());
             case UPLOAD_CHUNK -> {
@@ -209,11 +218,12 @@ final class CommandApplier {
     }
 
     /**
-     * A COPY must not stop halfway (RFC 9051 6.4.7), so a password change does not refuse its later pages. A history gap
+     * A COPY without a stage must not stop halfway, so a password change does not refuse its later pages. A history gap
      * since the login does, because it may have dropped the earlier pages. An address's new mailbox has other folder ids.
      */
     private boolean isExemptFromRevocation(MailboxRequest request) {
         return request.getCopy().getSelection().getResumed()
+                && request.getCopy().getStageId() == 0
                 && request.getLoginEpoch() > shard.getLastGapEndPosition()
                 && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
     }

@@ -229,6 +229,10 @@ final class MessageCommands {
     MailboxResponse copy(TransferMessages request) {
         Folder destination = Refusals.requireDestination(mailbox, request.getDestination(), request.getDestinationId());
         Page page = requireComplete(Selector.selectCopySources(log, request.getSelection(), truncationUid));
+        return copy(request, page, destination);
+    }
+
+    MailboxResponse copy(TransferMessages request, Page page, Folder destination) {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         // A later page has no reservation if the mailbox had no quota when its COPY began.
         if (mailbox.getQuotaBytes() != 0
@@ -342,7 +346,7 @@ final class MessageCommands {
     }
 
     /** Reports the messages that the page's write did not reach. It may replace a follow-up notice, so it comes last. */
-    private MailboxResponse.Builder finishPage(Page page, long folderId) {
+    MailboxResponse.Builder finishPage(Page page, long folderId) {
         if (!log.isAtLevel3()) {
             return startResponse(page);
         }

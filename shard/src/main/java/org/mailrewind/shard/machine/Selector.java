@@ -23,6 +23,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.shard.machine.legacy.ReplacementFinder;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
@@ -155,7 +156,7 @@ public final class Selector {
         if (replacesRemovedMessage) {
             replaceRemovedMessages();
         }
-        preferLiveUids(UidSet.fromProto(selection.getUids()));
+        preferLiveUids(selection, UidSet.EMPTY);
         commandUids = preferredUids.union(UidSet.fromProto(selection.getCompletedUids()));
         requiredUids = selection.getRequireAll() ? uids : UidSet.EMPTY;
         spannedUids = UidSet.fromProto(selection.getSpannedUids()).subtract(uids);
@@ -181,7 +182,7 @@ public final class Selector {
         UidSet uids = selector.getNamedUids(selection);
         UidSet trailingUids = firstUid == 0 ? UidSet.EMPTY : UidSet.ALL.startingAt(firstUid);
         selector.addDeleted(uids.union(trailingUids));
-        selector.preferLiveUids(UidSet.fromProto(selection.getUids()).union(trailingUids));
+        selector.preferLiveUids(selection, trailingUids);
         selector.addForwarded(
                 uids,
                 (redirect, message) -> Flags.hasAny(message.flags(), Flags.DELETED)
@@ -191,9 +192,11 @@ public final class Selector {
         return selector.createPage(coversTruncatedUids ? 0 : truncationUid);
     }
 
-    private void preferLiveUids(UidSet uids) {
+    private void preferLiveUids(Selection selection, UidSet trailingUids) {
         if (mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            preferredUids = uids;
+            preferredUids = UidSet.fromProto(selection.getUids())
+                    .union(UidSet.fromProto(selection.getSupersedingUids()))
+                    .union(trailingUids);
         }
     }
 

@@ -50,17 +50,9 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 ? ReturnFolders.collectIds(selection)
                 : Set.of();
         for (Selected selected : selection) {
-            NamedMessage named = mailbox.nameMessage(selected.message());
+            NamedMessage named = nameMessage(selected);
             if (selected.redirect() != null) {
                 forwardedIds.add(selected.message().id());
-                named = named.toBuilder()
-                        .setObservedFolder(selected.observedFolder())
-                        .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
-                        .setUnderVersion3(isAtLevel3())
-                        .setInObservedFolder(
-                                isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
-                        .setSkipped(selected.skipsDeletion())
-                        .build();
             }
             if (verb.getSetFlags().getBodyFetched() && isAtLevel3()) {
                 named = named.toBuilder()
@@ -110,6 +102,20 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
             FollowUps.reportSkipped(shard, mailbox, record.getVerb(), selection);
         }
         return record;
+    }
+
+    NamedMessage nameMessage(Selected selected) {
+        NamedMessage named = mailbox.nameMessage(selected.message());
+        if (selected.redirect() == null) {
+            return named;
+        }
+        return named.toBuilder()
+                .setObservedFolder(selected.observedFolder())
+                .setForwarded(shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2))
+                .setUnderVersion3(isAtLevel3())
+                .setInObservedFolder(isAtLevel3() && named.getObservedFolder().equals(selected.observedFolder()))
+                .setSkipped(selected.skipsDeletion())
+                .build();
     }
 
     private static boolean isFlagOrMoveDeletion(Verb.Builder verb) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.FollowUps;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
@@ -22,6 +23,7 @@ import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.store.CopyStage;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -121,6 +123,13 @@ public final class Maintenance {
                     .clockQuorum
                     .findCorrection(shardTimeMs, replica.getGroup().getStatus().voters())
                     .thenCompose(correction -> correctTime(shardTimeMs, correction));
+        }
+        MailboxId abandoned =
+                CopyStage.findAbandoned(view, resources.options.clock().millis());
+        if (abandoned != null) {
+            return replica.getProposer()
+                    .submit(Command.newBuilder().setDiscardAbandonedCopy(abandoned.value()))
+                    .thenApply(result -> result.equals(true));
         }
         List<PendingTask> tasks = view.listPendingTasks(1);
         if (tasks.isEmpty()) {

@@ -2,9 +2,10 @@ package org.mailrewind.shard.query;
 
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.Flags;
@@ -39,7 +40,11 @@ final class HistoryEntries {
             emailIds.add(
                     Verbs.getEmailId(record.getPosition(), verb.getDeliver()).value());
         }
-        record.getImagesList().forEach(images -> addEmailId(emailIds, images.getEmailId()));
+        MessageSummary messages = new MessageSummary();
+        history.visitSlices(record, slice -> {
+            slice.getImagesList().forEach(images -> addEmailId(emailIds, images.getEmailId()));
+            slice.getVerb().getMessagesList().forEach(messages::addMessage);
+        });
         int[] changeCount = {0};
         history.visitChanges(record, change -> {
             changeCount[0]++;
@@ -51,7 +56,7 @@ final class HistoryEntries {
                 .setVerb(Verbs.getName(verb))
                 .setClientAddress(ClientAddresses.format(record.getClientAddress()))
                 .setOperationId(record.getOperationId())
-                .setDescription(describe(verb, changeCount[0]))
+                .setDescription(describe(verb, messages, changeCount[0]))
                 .addAllEmailIds(emailIds)
                 .build();
     }
@@ -62,19 +67,19 @@ final class HistoryEntries {
         }
     }
 
-    private static String describe(Verb verb, int changeCount) {
+    private static String describe(Verb verb, MessageSummary messages, int changeCount) {
         return switch (verb.getActionCase()) {
             case DELIVER -> describeDelivery(verb.getDeliver());
             case APPEND -> "to " + verb.getAppend().getFolder();
             case FETCH ->
                 (verb.getFetch().getLevel() == ShownLevel.SHOWN_LEVEL_BODY ? "body of " : "metadata of ")
-                        + describeMessages(verb);
-            case SET_FLAGS -> describeFlags(verb.getSetFlags()) + " on " + describeMessages(verb);
+                        + messages.describeMessages();
+            case SET_FLAGS -> describeFlags(verb.getSetFlags()) + " on " + messages.describeMessages();
             case CONFIRM_SEEN ->
                 "+\\Seen on the read messages in " + verb.getConfirmSeen().getFolder();
-            case COPY -> describeMessages(verb) + " to " + verb.getCopy().getDestination();
-            case MOVE -> describeMessages(verb) + " to " + verb.getMove().getDestination();
-            case EXPUNGE, PURGE -> describeMessages(verb);
+            case COPY -> messages.describeMessages() + " to " + verb.getCopy().getDestination();
+            case MOVE -> messages.describeMessages() + " to " + verb.getMove().getDestination();
+            case EXPUNGE, PURGE -> messages.describeMessages();
             case CREATE_FOLDER -> verb.getCreateFolder().getName();
             case RENAME_FOLDER ->
                 verb.getRenameFolder().getSource() + " to "
@@ -169,15 +174,22 @@ final class HistoryEntries {
         return sign + "FLAGS " + formatFlags(setFlags.getFlags());
     }
 
-    private static String describeMessages(Verb verb) {
-        List<NamedMessage> messages = verb.getMessagesList();
-        long skippedCount = messages.stream().filter(NamedMessage::getSkipped).count();
-        return formatCount(messages.size(), "message") + " in "
-                + messages.stream()
-                        .map(NamedMessage::getObservedFolder)
-                        .distinct()
-                        .collect(Collectors.joining(", "))
-                + (skippedCount == 0 ? "" : " (" + skippedCount + " protected and skipped)");
+    /** Counts the messages that a verb names. */
+    private static final class MessageSummary {
+        private final Set<String> folders = new LinkedHashSet<>();
+        private int messageCount;
+        private int skippedCount;
+
+        void addMessage(NamedMessage named) {
+            folders.add(named.getObservedFolder());
+            messageCount++;
+            skippedCount += named.getSkipped() ? 1 : 0;
+        }
+
+        String describeMessages() {
+            return formatCount(messageCount, "message") + " in " + String.join(", ", folders)
+                    + (skippedCount == 0 ? "" : " (" + skippedCount + " protected and skipped)");
+        }
     }
 
     private static String formatCount(int count, String noun) {

@@ -63,6 +63,7 @@ public final class MailboxQueries {
             case READ_EMAIL -> response.setEmailBytes(readEmail(mailbox, request.getReadEmail()));
             case FIND_MESSAGES -> FlagSearch.run(mailbox, request.getFindMessages(), response);
             case MEASURE_MESSAGES -> Selector.measurePage(mailbox, request.getMeasureMessages(), response);
+            case LIST_RETIRED_UIDS -> RetiredUidQuery.run(mailbox, request.getListRetiredUids(), response);
             case POLL, WATCH -> {}
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
         }

@@ -151,13 +151,15 @@ final class TraceQuery {
             }
         });
         changesByEmail.forEach((emailId, changes) -> addEvent(record, emailId, changes));
-        for (MessageImages images : record.getImagesList()) {
-            setFolder(
-                    images.getEmailId(),
-                    images.getMessageId(),
-                    images.getUnchanged() ? images.getBefore() : images.getAfter());
-            addEvent(record, images.getEmailId(), null);
-        }
+        mailbox.getHistory().visitSlices(record, slice -> {
+            for (MessageImages images : slice.getImagesList()) {
+                setFolder(
+                        images.getEmailId(),
+                        images.getMessageId(),
+                        images.getUnchanged() ? images.getBefore() : images.getAfter());
+                addEvent(record, images.getEmailId(), null);
+            }
+        });
         mailbox.getHistory().visitLayoutEvents(record, event -> visitLayoutEvent(record, event));
     }
 

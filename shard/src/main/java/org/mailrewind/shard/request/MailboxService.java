@@ -1,6 +1,7 @@
 package org.mailrewind.shard.request;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.mailrewind.client.MailboxClient.MAX_SELECTION_RANGE_COUNT;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,8 +31,6 @@ import org.mailrewind.store.StoredMailbox;
 
 /** Serves the mailbox API on a shard's leader. It never blocks its caller: reads run on the request pool. */
 public final class MailboxService {
-    /** Bounds a selection's size in the log, and the seeks that it costs the apply thread. */
-    private static final int MAX_SELECTION_RANGE_COUNT = 1000;
 
     private final ServingReplica replica;
     private final WorkerPool pool;
@@ -55,8 +54,14 @@ public final class MailboxService {
     public CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
         return switch (request.getOperationCase()) {
-            case GET_ACCOUNT, LIST_FOLDERS, OPEN_FOLDER, POLL, READ_EMAIL, FIND_MESSAGES, MEASURE_MESSAGES ->
-                read(id, request);
+            case GET_ACCOUNT,
+                    LIST_FOLDERS,
+                    OPEN_FOLDER,
+                    POLL,
+                    READ_EMAIL,
+                    FIND_MESSAGES,
+                    MEASURE_MESSAGES,
+                    LIST_RETIRED_UIDS -> read(id, request);
             case CHECK_RECIPIENT ->
                 readConfirmed(id, RequestDeadline.of(request), view -> {
                     recipientDeferrals.applyCheck(request.getCheckRecipient());
@@ -81,8 +86,8 @@ public final class MailboxService {
             case EXPUNGE, DELETE_FOLDER, CONFIRM_SEEN -> write(id, request, Priority.REMOVAL);
             // SELECT claims \Recent, and must work while the disk is full or the mailbox is held.
             case CLAIM_RECENT -> write(id, request, Priority.READ);
-            case COMPLETE_DELIVERY -> write(id, request, Priority.ESSENTIAL);
-            case COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
+            case COMPLETE_DELIVERY, DISCARD_COPY -> write(id, request, Priority.ESSENTIAL);
+            case COPY, PUBLISH_COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
                 write(id, request, Priority.WRITE);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
@@ -226,6 +231,9 @@ public final class MailboxService {
         if (selection.getUnlistedRanges().getBoundsCount() > 0) {
             // A page must not pass the request's last spanned UID: a later page could not tell that it was forwarded.
             truncationUid = Math.min(truncationUid, getFirstExcessUid(selection.getSpannedUids()));
+        }
+        if (selection.getEndUid() != 0) {
+            truncationUid = Math.min(truncationUid, Integer.toUnsignedLong(selection.getEndUid()));
         }
         if (truncationUid > UidSet.MAX_UID) {
             return;

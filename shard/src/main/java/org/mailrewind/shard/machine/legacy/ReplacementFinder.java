@@ -1,4 +1,4 @@
-package org.mailrewind.shard.machine;
+package org.mailrewind.shard.machine.legacy;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,19 +19,19 @@ import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 
-/** Finds a live message with the same email as a removed one. */
-final class ReplacementFinder {
+/** Finds a live message with the same email as a removed one, for a later page of a COPY without a stage. */
+public final class ReplacementFinder {
     /** Bounds the lookups by id among the messages of a delivery. */
     private static final int MAX_CHECKED_ORDINAL_COUNT = 32;
 
     private final StoredMailbox mailbox;
 
-    ReplacementFinder(StoredMailbox mailbox) {
+    public ReplacementFinder(StoredMailbox mailbox) {
         this.mailbox = mailbox;
     }
 
     /** Maps each of {@code removedIds} to its replacement, and omits those that have none. */
-    Map<MessageId, StoredMessage> findReplacements(List<MessageId> removedIds) {
+    public Map<MessageId, StoredMessage> findReplacements(List<MessageId> removedIds) {
         Map<MessageId, EmailId> emailIds = findEmailIds(Set.copyOf(removedIds));
         Map<EmailId, StoredMessage> messages = findMessages(Set.copyOf(emailIds.values()));
         Map<MessageId, StoredMessage> replacements = new HashMap<>();

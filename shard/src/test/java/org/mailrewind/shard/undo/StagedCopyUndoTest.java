@@ -1,0 +1,102 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+import static org.mailrewind.shard.machine.Requests.select;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.CopyStatus;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.machine.TestCopy;
+
+class StagedCopyUndoTest extends UndoFixture {
+    private long stageCount;
+
+    /** The record has several slices. */
+    @Test
+    void cancellationFromAPointAfterItsPagesRemovesTheWholeCopy() {
+        deliverEmail("first");
+        deliverEmail("second");
+        deliverEmail("third");
+        for (int index = 0; index < 14; index++) {
+            copyFolder("INBOX", "INBOX");
+        }
+        TestCopy copy = startCopy("INBOX", "Archive");
+        sendFirstPage(copy);
+        copy.stageRemainingPages();
+        directive.setRewindPoint(createSnapshot());
+        copy.publishStage();
+
+        runUndo(Repair.newBuilder().addCancelledClients(Requests.start().getClientAddress()));
+        assertThat(countMessages("Archive", "Junk")).containsExactly(0, 0);
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        assertThat(countMessages("Archive", "Junk")).containsExactly(3 << 14, 0);
+    }
+
+    @Test
+    void repairMovesTheSourcesAndKeepsWhatTheUserDidToTheCopies() {
+        deliverToJunk(600);
+        copyFolder("Junk", "Archive");
+        call(Requests.move(select(getFolderId("Archive"), UidSet.ofRange(451, 550)), "Drafts"));
+
+        runUndo(createFilterRepair("fileinto \"Sent\";"));
+        assertThat(countMessages("Junk", "Sent", "Archive", "Drafts")).containsExactly(0, 600, 500, 100);
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        assertThat(countMessages("Junk", "Sent", "Archive", "Drafts")).containsExactly(600, 0, 500, 100);
+    }
+
+    @Test
+    void copyThatACutoverHasDiscardedCompletesThroughTheRetiredUids() {
+        deliverToJunk(600);
+        TestCopy copy = startCopy("Junk", "Archive");
+        copy.sendPage();
+
+        runUndo(createFilterRepair("fileinto \"Sent\";"));
+        assertThat(copy.sendPage()).isEqualTo(CopyStatus.COPY_STATUS_DISCARDED);
+        copyFolder("Junk", "Archive");
+        assertThat(countMessages("Junk", "Sent", "Archive")).containsExactly(0, 600, 600);
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        assertThat(countMessages("Junk", "Sent", "Archive")).containsExactly(600, 0, 600);
+    }
+
+    private void deliverToJunk(int emailCount) {
+        activateFilter("fileinto \"Junk\";");
+        for (int index = 0; index < emailCount; index++) {
+            deliverEmail("email" + index);
+        }
+    }
+
+    private void copyFolder(String source, String destination) {
+        TestCopy copy = startCopy(source, destination);
+        if (sendFirstPage(copy) != CopyStatus.COPY_STATUS_APPLIED) {
+            assertThat(copy.stageRemainingPages().publishStage().getCopyStatus())
+                    .isEqualTo(CopyStatus.COPY_STATUS_APPLIED);
+        }
+    }
+
+    private static CopyStatus sendFirstPage(TestCopy copy) {
+        return Stream.generate(copy::sendPage)
+                .filter(status -> status != CopyStatus.COPY_STATUS_SETTLING)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private TestCopy startCopy(String source, String destination) {
+        return new TestCopy(this::call, ++stageCount, select(getFolderId(source), UidSet.ALL), destination);
+    }
+
+    private List<Integer> countMessages(String... folders) {
+        return readMailbox(
+                ADDRESS,
+                mailbox -> Stream.of(folders)
+                        .map(name -> mailbox.getFolders().get(name).getMessageCount())
+                        .toList());
+    }
+}
