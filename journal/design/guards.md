@@ -62,3 +62,11 @@ would add a third to the three that an unchanged mailbox costs. Undos in order a
   and one family had two guards. `CutoverPropertyTest` found it (seed 13) through `IndexChecker`'s check of families.
 - A live return first kept the message's shown level. Only a first `Fetch` is logged, so a revert removed mail that the user had since listed at home.
   The reference model found it; a returned message now counts as not shown.
+
+## Staged copies
+
+A staged `COPY` ran the verb on one source at a time. A guard's end and its family id depend on all named members, so the unit is now the
+family, which is staged again after a write to any member. The mark that lets a forwarded `\Deleted` complete a move is staged too: written at once, a `COPY`
+that later failed would have permitted the deletion. A staged `Copy` returns nothing, because the stage has no UIDs in the home.
+
+Open: replay's slices keep an email together, but not a family of several emails. Above 16,384 sources, rule 8 can then see such a family in two records.

@@ -1,6 +1,7 @@
 package org.mailrewind.model;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.Copy;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.SetFlags;
@@ -13,6 +14,11 @@ public final class Verbs {
     /** Returns the id of the email that the delivery at {@code position} files. */
     public static EmailId getEmailId(long position, Deliver deliver) {
         return new EmailId(deliver.getRepeatOf() == 0 ? position : deliver.getRepeatOf());
+    }
+
+    /** Returns the id of the message that the verb at {@code position} creates from its named message at {@code index}. */
+    public static MessageId getCopyId(Copy copy, long position, int index) {
+        return copy.getCopyIdsCount() == 0 ? MessageId.of(position, index) : new MessageId(copy.getCopyIds(index));
     }
 
     /** Returns whether a mail client issues the verb, which makes the messages that it names or creates seen. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
@@ -56,6 +57,8 @@ public final class MailboxWriter extends StoredMailbox {
     private final Placer placer;
     private @Nullable Overlay overlay;
     private @Nullable ReleasedStage releasedStage;
+    private @Nullable CopyStage copyStage;
+    private boolean hasCutoverStage;
     private Set<MessageId> forwardedIds = Set.of();
     /** The families of the verb's unguarded, forwarded messages, once the rules have asked for one. */
     private @Nullable Map<EmailId, List<StoredMessage>> forwardedFamilies;
@@ -203,6 +206,19 @@ public final class MailboxWriter extends StoredMailbox {
         return overlay;
     }
 
+    /** Returns the open stage if it is that of a COPY. It reads no row unless a stage is open. */
+    public @Nullable CopyStage findCopyStage() {
+        if (!hasOpenStage() || hasCutoverStage) {
+            return null;
+        }
+        if (copyStage == null) {
+            CopyProgress progress = CopyProgress.find(this);
+            hasCutoverStage = progress == null;
+            copyStage = progress == null ? null : new CopyStage(shard, this, progress);
+        }
+        return copyStage;
+    }
+
     /** Discards the stage if one is open, without reading any row otherwise. */
     public void discardStage() {
         if (hasOpenStage()) {
@@ -246,6 +262,10 @@ public final class MailboxWriter extends StoredMailbox {
     }
 
     private void appendRecord(HistoryRecord completed) {
+        CopyStage stage = findCopyStage();
+        if (stage != null) {
+            stage.followVerb(completed);
+        }
         shard.counters.retainedBytes += history.append(completed, verbChanges.values(), publishedStageId);
         verbChanges.clear();
         head.version = position;
@@ -291,6 +311,15 @@ public final class MailboxWriter extends StoredMailbox {
     public void recordLocalDeletion(StoredMessage message) {
         if (message.forwardedSinceCutover() != 0) {
             messages.putLocalDeletion(message.id(), shard.getTimeMs(), getLastCutover());
+        }
+    }
+
+    /** Marks {@code source} in {@code table}, the live or a staged one, if its Copy lets a forwarded \Deleted complete a move. */
+    public void recordCopy(MessageTable table, StoredMessage source, NamedMessage named, String destination) {
+        if (named.getForwarded()
+                && !DisposalFolders.contains(destination)
+                && !named.getObservedFolder().equals(folders.get(source.folderId()).name)) {
+            table.putForwardedCopy(source.id(), shard.getTimeMs(), getLastCutover());
         }
     }
 
@@ -405,6 +434,10 @@ public final class MailboxWriter extends StoredMailbox {
             messages.replace(before, after);
         }
         cachedMessages.put(messageId, after);
+        CopyStage stage = findCopyStage();
+        if (stage != null) {
+            stage.followMessage(before, after);
+        }
         if (before != null && after != null && MessageTable.hasSameUid(before, after)) {
             if (!Flags.areEqual(before.flags(), after.flags())) {
                 recordChange(after, before, after);
@@ -444,6 +477,10 @@ public final class MailboxWriter extends StoredMailbox {
     private void updateUsage(EmailId emailId, UnaryOperator<Usage> change) {
         long addedBytes = emails.updateUsage(emailId, change);
         shard.counters.retainedBytes += addedBytes;
+        CopyStage stage = findCopyStage();
+        if (stage != null) {
+            stage.rows.followUsage(emailId, change);
+        }
         if (hasReleasedStage()) {
             getReleasedStage().mirrorUsage(emailId, change, addedBytes);
         }

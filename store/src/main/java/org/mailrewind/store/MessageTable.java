@@ -111,7 +111,7 @@ public final class MessageTable {
         }
     }
 
-    private byte[] getFamilyMemberKey(StoredMessage message) {
+    byte[] getFamilyMemberKey(StoredMessage message) {
         return Keys.of(
                 mailbox, Keys.FAMILY_MEMBER, message.getFamilyId(), message.id().value());
     }
@@ -132,7 +132,7 @@ public final class MessageTable {
         return readMarkCutover(Keys.FORWARDED_COPY, id) == lastCutover;
     }
 
-    public void putForwardedCopy(MessageId id, long timeMs, long lastCutover) {
+    void putForwardedCopy(MessageId id, long timeMs, long lastCutover) {
         putMark(Keys.FORWARDED_COPY, id, timeMs, lastCutover);
     }
 

@@ -54,7 +54,9 @@ public final class FamilyTimeline {
     /** Applies rules 4, 8 and 9 to the live family, of which {@code before} is a copy. */
     void applyLiveVerb(FamilyVerb verb, Family before, RuleContext context) {
         applyVerb(verb, before, context);
-        if (Verbs.isRemoval(verb.verb()) || verb.isForwarded()) {
+        // A staged Copy, which lists its ids, cannot move a message. The guard stays, so a later removal returns it.
+        boolean isStaged = verb.verb().getCopy().getCopyIdsCount() > 0;
+        if (Verbs.isRemoval(verb.verb()) || (verb.isForwarded() && !isStaged)) {
             Guards.returnMessage(this, context);
         }
         Guards.dropUnstorableGuard(family);

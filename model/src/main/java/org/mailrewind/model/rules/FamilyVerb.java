@@ -7,6 +7,7 @@ import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.Verb;
 
@@ -53,7 +54,7 @@ public record FamilyVerb(
 
     /** Returns the id of the message that a Copy creates from {@code source}. */
     MessageId getCopyId(Operand source) {
-        return MessageId.of(position, source.ordinal());
+        return Verbs.getCopyId(verb.getCopy(), position, source.ordinal());
     }
 
     Set<MessageId> collectNamedIds() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -41,19 +40,13 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
             return createLegacyRules().applyVerb(verb, selection);
         }
         GuardAdoption.adoptSelection(mailbox, selection);
-        for (Selected selected : selection) {
-            NamedMessage named = mailbox.nameMessage(mailbox.refreshMessage(selected.message()));
-            verb.addMessages(
-                    selected.redirect() == null
-                            ? named
-                            : named.toBuilder()
-                                    .setObservedFolder(selected.observedFolder())
-                                    .setForwarded(true)
-                                    .setSkipped(selected.skipsDeletion())
-                                    .build());
-        }
-        if (verb.hasCopy() && !DisposalFolders.contains(verb.getCopy().getDestination())) {
-            selection.forEach(this::recordCopy);
+        selection.forEach(selected -> verb.addMessages(nameMessage(selected)));
+        for (int index = 0; index < selection.size() && verb.hasCopy(); index++) {
+            mailbox.recordCopy(
+                    mailbox.getMessages(),
+                    selection.get(index).message(),
+                    verb.getMessages(index),
+                    verb.getCopy().getDestination());
         }
         return logVerb(verb, selection);
     }
@@ -93,12 +86,16 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
                 || createLegacyRules().isCopied(message);
     }
 
-    private void recordCopy(Selected source) {
-        if (source.redirect() != null
-                && !source.observedFolder()
-                        .equals(mailbox.toMessage(source.message()).folder())) {
-            mailbox.getMessages().putForwardedCopy(source.message().id(), shard.getTimeMs(), mailbox.getLastCutover());
-        }
+    /** Describes {@code selected} for a verb at feature level 4. */
+    NamedMessage nameMessage(Selected selected) {
+        NamedMessage named = mailbox.nameMessage(mailbox.refreshMessage(selected.message()));
+        return selected.redirect() == null
+                ? named
+                : named.toBuilder()
+                        .setObservedFolder(selected.observedFolder())
+                        .setForwarded(true)
+                        .setSkipped(selected.skipsDeletion())
+                        .build();
     }
 
     /** @param verb has a named message for each of {@code selection} */

@@ -22,11 +22,11 @@ import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
 
 /** Checks that the counters, UID indexes and id index of the test mailbox agree with its message rows. */
-final class IndexChecker {
+public final class IndexChecker {
     private IndexChecker() {}
 
     /** Returns every message row, by id. */
-    static Map<MessageId, StoredMessage> check(StoredMailbox mailbox) {
+    public static Map<MessageId, StoredMessage> check(StoredMailbox mailbox) {
         Map<MessageId, StoredMessage> all = new TreeMap<>();
         for (Folder folder : mailbox.getFolders().listAll()) {
             List<StoredMessage> messages = new ArrayList<>();
