@@ -1,6 +1,6 @@
 # Java tests whose expected results changed with rules version 4
 
-No change makes a test expect less mail, except example 6, which loses a second copy in Trash. "Listed" means that the
+No change takes an email's last message from a test; some lose a second copy. "Listed" means that the
 table of results that differ from 0.3.0 had the row before the rules were implemented.
 
 | Test | 0.3.0 | Now | Listed |
@@ -38,3 +38,22 @@ The author of the Java model read each changed expectation of `ReturnFoldersTest
 specification. Each follows from a rule, and none leaves an email without a message. Four kinds were not in the table, and are now in the changelog: a listed second message
 that a repair removes, `\Seen` after a later download, an opened message moved to Trash by its old UID, and a cancelled copy whose source was deleted in INBOX.
 A repair that changes only a keyword's letter case no longer respells it.
+
+## The replay module
+
+All are in `RuleDetailsTest`, except the first. The names are those of 0.3.0.
+
+| Test | 0.3.0 | Now | Listed |
+| --- | --- | --- | --- |
+| `WorkedExamplesTest.example06…`, `movingUnreadMisfiledMailToAProgramsOwnTrashIsADeletion` | INBOX and the trash | INBOX | Yes: moved to Trash by `COPY` |
+| `rescuedMessageDoesNotJoinASecondOneOfItsEmail` (two of four), both `spareMessage…` | Both folders | Archive | Yes: rules-5 |
+| `copyOfAVersion2RepairIsAFallback…` | Archive | INBOX | Yes: core-1 |
+| `mailThatWasOpenedAfterItWasMarkedReadReturnsRead` | INBOX, read | INBOX, unread | By its cause only: rule 9, as in "marked read in Trash" |
+| `appliesAForwardedDeletionAfterAForwardedReading` | Trash | INBOX | **No.** It tested version 2's opening after 2 s. |
+| `secondMessageOfAnEarlierRepairStaysInItsFolderOnceShown` | INBOX and Archive | INBOX, with a notice | **No.** Rule 5: a `Fetch` reinstates nothing beside another message, as in example 23. |
+| `keepsTheRepairedSpellingOfAKeywordWithoutReportingIt` | `$later` | `$Later` | **No.** Another spelling does not make a delivery differ (rule 2). |
+| `RepeatReplayTest.repeatedReplayAdoptsThePresentRules`, at level 2 | One wrong change | None | Versions 1 to 3 left replay. |
+
+`ReplayPropertyTest` compared each undo with `FullReplay`, which ran the old rules over a whole mailbox. It now compares
+with a verification from position 0. It no longer checks reasons, the survival of shown messages, undos of earlier
+versions, or that disabling a rule is detected: `UndoPropertyTest` and `tests/undo-model` check the rules themselves.

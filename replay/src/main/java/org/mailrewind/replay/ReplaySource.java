@@ -16,8 +16,8 @@ public interface ReplaySource extends LiveMailboxView {
     /** Visits the records after {@code position} in order. An outline is valid during the call only. */
     void visitRecords(long position, Consumer<RecordOutline> visitor);
 
-    /** Returns the live messages of the emails, in any order. */
-    List<Message> listMessages(Set<EmailId> emailIds);
+    /** Visits the live messages of the emails, in any order. */
+    void visitMessages(Set<EmailId> emailIds, Consumer<Message> visitor);
 
     /** Returns the live messages whose guard has the nonzero {@code familyId}. */
     List<Message> listGuardedMessages(long familyId);

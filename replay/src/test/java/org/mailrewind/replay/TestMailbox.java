@@ -296,10 +296,10 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     }
 
     @Override
-    public List<Message> listMessages(Set<EmailId> emailIds) {
-        return state.listMessages().stream()
+    public void visitMessages(Set<EmailId> emailIds, Consumer<Message> visitor) {
+        state.listMessages().stream()
                 .filter(message -> emailIds.contains(message.emailId()))
-                .toList();
+                .forEach(visitor);
     }
 
     @Override

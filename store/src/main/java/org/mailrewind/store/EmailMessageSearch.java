@@ -1,11 +1,15 @@
 package org.mailrewind.store;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MessageId;
@@ -23,7 +27,8 @@ final class EmailMessageSearch {
 
     private final StoredMailbox mailbox;
     private final Map<EmailId, Remainder> remainders = new HashMap<>();
-    private final Map<MessageId, StoredMessage> foundMessages = new TreeMap<>();
+    private final LongSet foundIds = new LongOpenHashSet();
+    private Consumer<StoredMessage> visitor = _ -> {};
     private long remainingRowCount;
 
     EmailMessageSearch(StoredMailbox mailbox, Set<EmailId> emailIds) {
@@ -41,6 +46,16 @@ final class EmailMessageSearch {
 
     /** Returns the messages, oldest first. Some are missing if the scan ends after {@code maxScannedRowCount} rows. */
     List<StoredMessage> findMessages(Collection<StoredMessage> knownMessages, long maxScannedRowCount) {
+        List<StoredMessage> messages = new ArrayList<>();
+        visitMessages(knownMessages, maxScannedRowCount, messages::add);
+        messages.sort(Comparator.comparing(StoredMessage::id));
+        return messages;
+    }
+
+    /** Like {@link #findMessages}, in any order and without retaining a message. */
+    void visitMessages(
+            Collection<StoredMessage> knownMessages, long maxScannedRowCount, Consumer<StoredMessage> messageVisitor) {
+        visitor = messageVisitor;
         knownMessages.forEach(this::addMessage);
         List.copyOf(remainders.keySet()).forEach(this::findByIds);
         remainingRowCount = maxScannedRowCount;
@@ -50,7 +65,6 @@ final class EmailMessageSearch {
                 break;
             }
         }
-        return List.copyOf(foundMessages.values());
     }
 
     private void findByIds(EmailId emailId) {
@@ -83,7 +97,8 @@ final class EmailMessageSearch {
     private void addMessage(@Nullable StoredMessage message) {
         if (message != null
                 && remainders.containsKey(message.emailId())
-                && foundMessages.put(message.id(), message) == null) {
+                && foundIds.add(message.id().value())) {
+            visitor.accept(message);
             remainders.computeIfPresent(
                     message.emailId(),
                     (_, remainder) -> remainder.count() == 1

@@ -141,12 +141,10 @@ public sealed class StoredMailbox permits MailboxWriter {
         });
     }
 
-    /** Returns every message of the emails, oldest first. It can take one scan of the mailbox. */
-    public List<Message> findMessagesOfEmails(Set<EmailId> emailIds) {
-        return new EmailMessageSearch(this, emailIds)
-                .findMessages(List.of(), Long.MAX_VALUE).stream()
-                        .map(this::toMessage)
-                        .toList();
+    /** Visits every message of the emails, in any order. It can take one scan of the mailbox. */
+    public void visitMessagesOfEmails(Set<EmailId> emailIds, Consumer<Message> visitor) {
+        new EmailMessageSearch(this, emailIds)
+                .visitMessages(List.of(), Long.MAX_VALUE, message -> visitor.accept(toMessage(message)));
     }
 
     /** Returns the ids of the messages whose guard has {@code familyId}, which is not zero, in ascending order. */

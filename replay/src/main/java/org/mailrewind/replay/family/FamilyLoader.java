@@ -71,7 +71,7 @@ final class FamilyLoader {
         source.visitRecords(firstPosition - 1, this::collectFirstImages);
         Set<EmailId> emailIds =
                 requestsByOldEmail.keySet().longStream().mapToObj(EmailId::new).collect(Collectors.toSet());
-        for (Message message : source.listMessages(emailIds)) {
+        source.visitMessages(emailIds, message -> {
             if (!recordedMessageIds.contains(message.id().value())) {
                 addMessage(
                         Objects.requireNonNull(
@@ -79,7 +79,7 @@ final class FamilyLoader {
                         message,
                         Long.MAX_VALUE);
             }
-        }
+        });
     }
 
     private void collectFirstImages(RecordOutline outline) {

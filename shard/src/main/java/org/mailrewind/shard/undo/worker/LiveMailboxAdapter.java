@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
@@ -91,8 +92,11 @@ final class LiveMailboxAdapter implements ReplaySource {
     }
 
     @Override
-    public List<Message> listMessages(Set<EmailId> emailIds) {
-        return mailbox.findMessagesOfEmails(emailIds);
+    public void visitMessages(Set<EmailId> emailIds, Consumer<Message> visitor) {
+        mailbox.visitMessagesOfEmails(
+                emailIds,
+                visitor.andThen(
+                        message -> workListener.accept(ROW_WORK_BYTES + Flags.estimateKeywordBytes(message.flags()))));
     }
 
     @Override
