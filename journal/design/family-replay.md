@@ -30,5 +30,8 @@ No digest is stored. Bytes are hashed only when two candidates have the same Mes
 last three rounds took 260 to 367 ns per verb in 0.3.0, and 394 to 457 ns now. Six other runs of the new build gave 283 to
 508 ns. So replay without filter and storage is probably a quarter slower. The standard undo has not been compared.
 
+`CutoverBenchmark` with 1,000 mailboxes, not run alternately: per changed mailbox the workers took 90 to 160 µs in 0.3.0
+(one run) and 132 to 190 µs now (two runs), and the log grew from 1,817 to 1,858 bytes.
+
 Each verb on a family takes time in proportion to the family's size, so thousands of verbs on thousands of copies of one
 email take quadratic time.
