@@ -9,9 +9,10 @@ import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.MimePart;
 
-/** Finds a substring without regard to letter case, in linear time (Knuth-Morris-Pratt) and constant memory. */
+/** Finds a substring under the {@link UnicodeCasemap}, in linear time (Knuth-Morris-Pratt) and constant memory. */
 final class TextMatcher {
     private static final int DECODE_BUFFER_CHARS = 1024;
+    private static final char ASCII_END = 0x80;
     private static final List<String> ADDRESS_FIELDS = List.of("From", "To", "Cc", "Bcc", "Sender", "Reply-To");
 
     private final char[] pattern;
@@ -19,10 +20,9 @@ final class TextMatcher {
     private final int[] prefixLengths;
 
     TextMatcher(String text) {
-        pattern = text.toCharArray();
+        pattern = UnicodeCasemap.mapText(text).toCharArray();
         prefixLengths = new int[pattern.length];
         for (int i = 0; i < pattern.length; i++) {
-            pattern[i] = foldCase(pattern[i]);
             prefixLengths[i] = i == 0 ? 0 : advance(prefixLengths[i - 1], pattern[i]);
         }
     }
@@ -39,7 +39,7 @@ final class TextMatcher {
 
     /** An address field is also searched without its comments and folding. */
     private boolean occursInField(HeaderField field, EmailReader email) {
-        return occursInValue(field, 0, email)
+        return occursInValue(field, new Scan(), email)
                 || (ADDRESS_FIELDS.stream().anyMatch(field::hasName)
                         && field.parseMailboxes()
                                 .anyMatch(mailbox -> occursIn(mailbox.localPart() + "@" + mailbox.domain())));
@@ -57,43 +57,30 @@ final class TextMatcher {
                 || parts.stream().skip(1).anyMatch(part -> occursInHeaders(part, email));
     }
 
-    /** @param prefixLength how much of the pattern the text before the value ends with */
-    private boolean occursInValue(HeaderField field, int prefixLength, EmailReader email) {
-        int[] matchedLength = {prefixLength};
-        return prefixLength == pattern.length
+    /** @param scan has read the text before the value */
+    private static boolean occursInValue(HeaderField field, Scan scan, EmailReader email) {
+        return scan.hasMatched()
                 || field.streamTextPieces().anyMatch(piece -> {
                     email.yieldIfDue();
-                    matchedLength[0] = advanceOver(matchedLength[0], piece);
-                    return matchedLength[0] == pattern.length;
+                    return scan.scanPiece(piece);
                 });
     }
 
-    boolean occursIn(CharSequence text) {
-        return advanceOver(0, text) == pattern.length;
-    }
-
-    /** Stops at the end of a match. */
-    private int advanceOver(int prefixLength, CharSequence text) {
-        int matchedLength = prefixLength;
-        for (int i = 0; i < text.length() && matchedLength < pattern.length; i++) {
-            matchedLength = advance(matchedLength, foldCase(text.charAt(i)));
-        }
-        return matchedLength;
+    boolean occursIn(String text) {
+        return new Scan().scanPiece(text);
     }
 
     /** @param pieceListener runs before each piece of {@code text} is read */
     boolean occursIn(Reader text, Runnable pieceListener) {
         char[] chars = new char[DECODE_BUFFER_CHARS];
         try {
-            for (int matchedLength = 0; matchedLength < pattern.length; ) {
+            for (Scan scan = new Scan(); !scan.hasMatched(); ) {
                 pieceListener.run();
                 int length = text.read(chars);
                 if (length < 0) {
                     return false;
                 }
-                for (int i = 0; i < length && matchedLength < pattern.length; i++) {
-                    matchedLength = advance(matchedLength, foldCase(chars[i]));
-                }
+                scan.scanPiece(chars, length);
             }
             return true;
         } catch (IOException e) {
@@ -104,7 +91,8 @@ final class TextMatcher {
     private boolean occursInHeaders(MimePart part, EmailReader email) {
         return part.getHeaders().streamFields().anyMatch(field -> {
             email.yieldIfDue();
-            return occursInValue(field, advanceOver(advanceOver(0, field.getName()), ": "), email);
+            Scan scan = new Scan();
+            return scan.scanPiece(field.getName()) || scan.scanPiece(": ") || occursInValue(field, scan, email);
         });
     }
 
@@ -128,10 +116,68 @@ final class TextMatcher {
         return pattern[length] == next ? length + 1 : 0;
     }
 
-    private static char foldCase(char c) {
-        if (c < 0x80) {
-            return c >= 'A' && c <= 'Z' ? (char) (c + ('a' - 'A')) : c;
+    /** The search of one text, which arrives in pieces. */
+    private final class Scan {
+        private int matchedLength;
+
+        /** The last character, if that was a high surrogate, or else zero. */
+        private char highSurrogate;
+
+        boolean hasMatched() {
+            return matchedLength == pattern.length;
         }
-        return Character.toLowerCase(Character.toUpperCase(c));
+
+        boolean scanPiece(String piece) {
+            return scanPiece(piece.toCharArray(), piece.length());
+        }
+
+        /** Reads the first {@code length} of {@code chars}, and returns {@link #hasMatched}. */
+        boolean scanPiece(char[] chars, int length) {
+            for (int index = 0; index < length && !hasMatched(); ) {
+                if (chars[index] < ASCII_END) {
+                    index = scanAscii(chars, index, length);
+                } else {
+                    scanNonAscii(chars[index++]);
+                }
+            }
+            return hasMatched();
+        }
+
+        /** Returns the index after a match or after the ASCII characters from {@code start} on. */
+        private int scanAscii(char[] chars, int start, int end) {
+            int length = matchedLength;
+            int index = start;
+            for (; index < end && length < pattern.length && chars[index] < ASCII_END; index++) {
+                length = advance(length, UnicodeCasemap.mapAscii(chars[index]));
+            }
+            matchedLength = length;
+            highSurrogate = 0;
+            return index;
+        }
+
+        private void scanNonAscii(char next) {
+            if (Character.isHighSurrogate(next)) {
+                highSurrogate = next;
+                return;
+            }
+            boolean isPair = Character.isSurrogatePair(highSurrogate, next);
+            String mapping = UnicodeCasemap.getMapping(isPair ? Character.toCodePoint(highSurrogate, next) : next);
+            if (mapping.isEmpty()) {
+                if (isPair) {
+                    scanMapped(highSurrogate);
+                }
+                scanMapped(next);
+            }
+            for (int index = 0; index < mapping.length(); index++) {
+                scanMapped(mapping.charAt(index));
+            }
+            highSurrogate = 0;
+        }
+
+        private void scanMapped(char next) {
+            if (!hasMatched()) {
+                matchedLength = advance(matchedLength, next);
+            }
+        }
     }
 }
