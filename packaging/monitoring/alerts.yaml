@@ -110,6 +110,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found replicas whose rows differ. Run `mailrewind cluster status`."
+      - alert: MailrewindDamagedEmail
+        expr: increase(mailrewind_shard_digest_mismatches_total[1h]) > 0
+          or (mailrewind_shard_digest_mismatches_total > 0 and process_uptime_seconds < 3600)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found mail that differs from the received bytes. Run `mailrewind cluster status`."
       - alert: MailrewindCommandFailed
         expr: increase(mailrewind_shard_failed_commands_total[1h]) + increase(mailrewind_coordinator_failed_commands_total[1h]) > 0
           or (mailrewind_shard_failed_commands_total + mailrewind_coordinator_failed_commands_total > 0 and process_uptime_seconds < 3600)

@@ -12,6 +12,7 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.UploadChunk;
+import org.mailrewind.model.ContentDigest;
 import org.mailrewind.model.MemoryBudget;
 
 /** Turns an email's bytes into the {@link EmailContent} of a delivery or an append. */
@@ -46,12 +47,15 @@ public final class EmailUploader {
      */
     public static CompletableFuture<EmailContent> upload(MailboxClient client, String address, ByteBuffer... parts) {
         EmailUploader uploader = new EmailUploader(client, address, List.of(parts), false);
-        return uploader.sizeBytes > CHUNK_SIZE_BYTES
-                ? uploader.uploadContent()
-                : CompletableFuture.completedFuture(EmailContent.newBuilder()
-                        .setSizeBytes(uploader.sizeBytes)
-                        .setData(uploader.copyChunk(0))
-                        .build());
+        if (uploader.sizeBytes > CHUNK_SIZE_BYTES) {
+            return uploader.uploadContent();
+        }
+        byte[] data = uploader.copyChunk(0);
+        return CompletableFuture.completedFuture(EmailContent.newBuilder()
+                .setSizeBytes(uploader.sizeBytes)
+                .setData(UnsafeByteOperations.unsafeWrap(data))
+                .setDigest(ContentDigest.computeDigest(data))
+                .build());
     }
 
     /**
@@ -67,6 +71,7 @@ public final class EmailUploader {
     public static EmailContent addTraceHeaders(EmailContent sharedContent, ByteString traceHeaders) {
         return sharedContent.toBuilder()
                 .setPrefix(traceHeaders)
+                .setDigest(ContentDigest.computeDigest(traceHeaders.toByteArray()))
                 .setSizeBytes(traceHeaders.size() + sharedContent.getSizeBytes())
                 .build();
     }
@@ -109,11 +114,13 @@ public final class EmailUploader {
     }
 
     private CompletableFuture<MailboxResponse> uploadChunk(int index) {
+        byte[] data = copyChunk(index);
         UploadChunk.Builder chunk = UploadChunk.newBuilder()
                 .setUploadId(uploadId)
                 .setShared(shared)
                 .setIndex(index)
-                .setData(copyChunk(index));
+                .setData(UnsafeByteOperations.unsafeWrap(data))
+                .setDigest(ContentDigest.computeDigest(data));
         return client.call(MailboxRequest.newBuilder()
                 .setAddress(address)
                 .setUploadChunk(chunk)
@@ -121,7 +128,7 @@ public final class EmailUploader {
     }
 
     /** A request can outlive its caller's buffer in a send queue, so it holds its own bytes. */
-    private ByteString copyChunk(int index) {
+    private byte[] copyChunk(int index) {
         int skippedBytes = index * CHUNK_SIZE_BYTES;
         ByteBuffer chunk = ByteBuffer.allocate(Math.min(CHUNK_SIZE_BYTES, sizeBytes - skippedBytes));
         for (ByteBuffer part : parts) {
@@ -129,6 +136,6 @@ public final class EmailUploader {
             chunk.put(part.slice(part.position() + offset, Math.min(chunk.remaining(), part.remaining() - offset)));
             skippedBytes -= offset;
         }
-        return UnsafeByteOperations.unsafeWrap(chunk.array());
+        return chunk.array();
     }
 }

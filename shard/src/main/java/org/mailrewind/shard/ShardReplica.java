@@ -217,6 +217,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
 
     @Override
     public void reportIfCorrupt(Throwable failure) {
+        Failures.findDamagedContent(failure).ifPresent(damage -> resources.alerts.reportDamagedContent(shard, damage));
         ValuePointer pointer = Failures.findCorruption(failure)
                 .map(StorageException::getDamagedValue)
                 .orElse(null);

@@ -104,6 +104,10 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         });
     }
 
+    List<String> listRecentAlerts() {
+        return host.listRecentAlerts();
+    }
+
     @Override
     public void close() {
         host.close();

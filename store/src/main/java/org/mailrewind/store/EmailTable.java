@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -24,7 +25,10 @@ import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Sha256;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.body.BodyRows;
+import org.mailrewind.store.body.DamagedContentException;
+import org.mailrewind.store.body.HeaderRow;
 import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
@@ -81,17 +85,24 @@ public final class EmailTable {
         }
     }
 
-    /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}. */
+    /** Returns the header block with its empty line, or its first {@link #MAX_STORED_HEADER_BYTES}, {@linkplain Verification#SKIPPED unverified}. */
     public byte[] readHeader(EmailId id) {
+        return readHeader(id, Verification.SKIPPED).toByteArray();
+    }
+
+    private ByteString readHeader(EmailId id, Verification verification) {
         byte[] header = rows.get(HEADERS, Keys.ofPosition(mailbox, id.value()));
         if (header != null) {
-            return header;
+            if (verification == Verification.REQUIRED && !HeaderRow.isIntact(header)) {
+                throw new DamagedContentException("a header block");
+            }
+            return HeaderRow.getHeader(header);
         }
         StoredEmail email = get(id);
         if (!email.isRenderedNotice()) {
             throw new IllegalStateException("email " + id + " of mailbox " + mailbox + " lacks its header row");
         }
-        return new StoredNotice(rows, mailbox, email.uploadId()).renderHeader();
+        return UnsafeByteOperations.unsafeWrap(new StoredNotice(rows, mailbox, email.uploadId()).renderHeader());
     }
 
     /** Opens a sequential reader for the header blocks of the emails created after {@code position}. */
@@ -100,7 +111,10 @@ public final class EmailTable {
                 this, rows.scan(HEADERS, Keys.ofPosition(mailbox, position + 1), Keys.ofPosition(mailbox, -1)));
     }
 
-    /** Returns the first {@code getLength} bytes of each message's email. It reads the rows of small emails in batches. */
+    /**
+     * Returns the first {@code getLength} bytes of each message's email. It reads the rows of small emails in batches. A damaged
+     * email gets an empty prefix, so that only the {@link #read} of its remaining bytes fails.
+     */
     public List<ByteString> readPrefixes(List<StoredMessage> messages, ToIntFunction<StoredMessage> getLength) {
         List<byte[]> headerKeys = new ArrayList<>();
         List<byte[]> bodyKeys = new ArrayList<>();
@@ -119,26 +133,33 @@ public final class EmailTable {
         List<ByteString> prefixes = new ArrayList<>(messages.size());
         for (StoredMessage message : messages) {
             int length = getLength.applyAsInt(message);
-            ByteString bytes = ByteString.EMPTY;
-            if (isReadInBatch(message, length)) {
-                byte[] header = headers.next();
-                int bodyBytes = length - message.headerSizeBytes();
-                byte[] bodyRow = bodyBytes > 0 ? bodies.next() : null;
-                if (header != null) {
-                    bytes = UnsafeByteOperations.unsafeWrap(header);
-                    if (bodyRow != null) {
-                        bytes = bytes.concat(
-                                BodyRows.unpackPrefix(rows, getBodyKey(message.emailId()), bodyRow, bodyBytes));
-                    }
-                }
+            boolean isBatched = isReadInBatch(message, length);
+            byte[] headerRow = isBatched ? headers.next() : null;
+            byte[] bodyRow = isBatched && length > message.headerSizeBytes() ? bodies.next() : null;
+            try {
+                prefixes.add(assemblePrefix(message, length, headerRow, bodyRow));
+            } catch (DamagedContentException _) {
+                prefixes.add(ByteString.EMPTY);
             }
-            // An uploaded email has chunks instead of a body row.
-            prefixes.add(
-                    bytes.size() >= length
-                            ? bytes.substring(0, length)
-                            : read(message.emailId(), get(message.emailId()), 0, length));
         }
         return prefixes;
+    }
+
+    private ByteString assemblePrefix(
+            StoredMessage message, int length, byte @Nullable [] headerRow, byte @Nullable [] bodyRow) {
+        EmailId id = message.emailId();
+        ByteString bytes = ByteString.EMPTY;
+        if (headerRow != null && HeaderRow.isIntact(headerRow)) {
+            bytes = HeaderRow.getHeader(headerRow);
+            if (bodyRow != null) {
+                bytes = bytes.concat(BodyRows.unpackPrefix(
+                        rows, getBodyKey(id), bodyRow, length - message.headerSizeBytes(), Verification.REQUIRED));
+            }
+        }
+        // An uploaded email has chunks instead of a body row.
+        return bytes.size() >= length
+                ? bytes.substring(0, length)
+                : read(id, get(id), 0, length, Verification.REQUIRED);
     }
 
     private static boolean isReadInBatch(StoredMessage message, int length) {
@@ -164,13 +185,21 @@ public final class EmailTable {
         return rows.scanPrefix(ATTACHMENTS, key);
     }
 
-    public ByteString readWhole(EmailId id) {
+    public ByteString readWhole(EmailId id, Verification verification) {
         StoredEmail email = get(id);
-        return read(id, email, 0, email.sizeBytes());
+        return read(id, email, 0, email.sizeBytes(), verification);
     }
 
     /** Returns the bytes from {@code start} to {@code end} exclusive, which must not exceed the size. */
-    public ByteString read(EmailId id, StoredEmail email, int start, int end) {
+    public ByteString read(EmailId id, StoredEmail email, int start, int end, Verification verification) {
+        try {
+            return readRange(id, email, start, end, verification);
+        } catch (DamagedContentException _) {
+            throw new DamagedContentException(ContentScrub.describeEmail(rows, mailbox, id));
+        }
+    }
+
+    private ByteString readRange(EmailId id, StoredEmail email, int start, int end, Verification verification) {
         if (start >= end) {
             return ByteString.EMPTY;
         }
@@ -179,16 +208,21 @@ public final class EmailTable {
         }
         int headerSize = email.headerSizeBytes();
         if (end <= Math.min(headerSize, MAX_STORED_HEADER_BYTES)) {
-            return UnsafeByteOperations.unsafeWrap(readHeader(id)).substring(start, end);
+            return readHeader(id, verification).substring(start, end);
         }
         if (email.chunkSizeBytes() != 0) {
             int offset = email.getUploadOffset();
             ByteString uploaded = getUploads(email.isShared())
-                    .read(email.uploadId(), email.chunkSizeBytes(), Math.max(0, start - offset), end - offset);
-            return read(id, email, start, offset).concat(uploaded);
+                    .read(
+                            email.uploadId(),
+                            email.chunkSizeBytes(),
+                            Math.max(0, start - offset),
+                            end - offset,
+                            verification);
+            return readRange(id, email, start, offset, verification).concat(uploaded);
         }
-        ByteString body = BodyRows.readPrefix(rows, getBodyKey(id), end - headerSize);
-        return read(id, email, start, headerSize)
+        ByteString body = BodyRows.readPrefix(rows, getBodyKey(id), end - headerSize, verification);
+        return readRange(id, email, start, headerSize, verification)
                 .concat(body.substring(Math.max(0, start - headerSize), end - headerSize));
     }
 
@@ -241,18 +275,22 @@ public final class EmailTable {
     }
 
     /** Stores an email from {@code inlineHeader}, followed by {@code body} or by its complete upload. */
-    void create(EmailId id, StoredEmail email, ByteString inlineHeader, PackedBody body) {
+    void create(EmailId id, StoredEmail email, ByteString inlineHeader, OptionalLong headerDigest, PackedBody body) {
         ByteString header = inlineHeader;
         if (email.chunkSizeBytes() == 0) {
             BodyRows.putBody(rows, getBodyKey(id), body);
         } else {
             int storedSize = Math.min(email.headerSizeBytes(), MAX_STORED_HEADER_BYTES);
             UploadTable uploads = getUploads(email.isShared());
-            header = inlineHeader.concat(
-                    uploads.read(email.uploadId(), email.chunkSizeBytes(), 0, storedSize - inlineHeader.size()));
+            header = inlineHeader.concat(uploads.read(
+                    email.uploadId(),
+                    email.chunkSizeBytes(),
+                    0,
+                    storedSize - inlineHeader.size(),
+                    Verification.SKIPPED));
             uploads.addEmail(email.uploadId(), email.chunkSizeBytes());
         }
-        rows.put(HEADERS, Keys.ofPosition(mailbox, id.value()), header.toByteArray());
+        rows.put(HEADERS, Keys.ofPosition(mailbox, id.value()), HeaderRow.encodeRow(header, headerDigest));
         rows.put(STATE, Keys.of(mailbox, Keys.EMAIL, id.value()), email.encode());
     }
 

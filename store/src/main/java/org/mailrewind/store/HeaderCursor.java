@@ -2,6 +2,7 @@ package org.mailrewind.store;
 
 import java.nio.ByteBuffer;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.store.body.HeaderRow;
 import org.mailrewind.store.kv.Cursor;
 
 /** Reads header blocks with one sequential scan, as long as the requested ids ascend. It never reads a body. */
@@ -30,7 +31,8 @@ public final class HeaderCursor implements AutoCloseable {
             return ByteBuffer.wrap(emails.readHeader(id));
         }
         int sizeBytes = buffer.read(cursor);
-        return ByteBuffer.wrap(buffer.getArray(), 0, sizeBytes);
+        int start = HeaderRow.getHeaderStart(buffer.getArray(), sizeBytes);
+        return ByteBuffer.wrap(buffer.getArray()).slice(start, sizeBytes - start);
     }
 
     @Override

@@ -92,10 +92,7 @@ public final class LostContent {
         }
         if (replaced) {
             LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
-            byte[] account = rows.get(Family.META, Keys.of(Keys.ACCOUNT, mailbox));
-            lostEmails.add((account == null
-                            ? mailbox.toString()
-                            : StoredAccount.decode(mailbox, account).address()) + " " + id);
+            lostEmails.add(ContentScrub.describeMailbox(rows, mailbox) + " " + id);
             rows.put(
                     Family.META,
                     LAST_ID_KEY,

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -80,12 +81,18 @@ public final class MailboxWriter extends StoredMailbox {
     }
 
     /** Stores the email that the next verb files: {@code header} and {@code body}, or else the complete upload that it names. */
-    public void createEmail(EmailId emailId, StoredEmail email, ByteString header, PackedBody body) {
+    public void createEmail(
+            EmailId emailId, StoredEmail email, ByteString header, OptionalLong headerDigest, PackedBody body) {
         boolean discarded = emailId.value() <= shard.getPosition() && isDiscarded(emailId);
         if (discarded) {
             rows.delete(STATE, Keys.of(id, Keys.DISCARD_MARK, emailId.value()));
         }
-        emails.create(emailId, email.withUsage(new Usage(0, 0, shard.getPosition() + 1, discarded)), header, body);
+        emails.create(
+                emailId,
+                email.withUsage(new Usage(0, 0, shard.getPosition() + 1, discarded)),
+                header,
+                headerDigest,
+                body);
         shard.counters.retainedBytes += email.sizeBytes();
     }
 

@@ -10,6 +10,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.body.BodyRow;
 import org.mailrewind.store.body.BodyRows;
 import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -51,11 +52,11 @@ public final class UploadTable {
     }
 
     /** Returns the bytes from {@code start} to {@code end} exclusive of a complete upload. */
-    public ByteString read(long uploadId, int chunkSizeBytes, int start, int end) {
+    public ByteString read(long uploadId, int chunkSizeBytes, int start, int end, Verification verification) {
         ByteString bytes = ByteString.EMPTY;
         for (int index = start / chunkSizeBytes; (long) index * chunkSizeBytes < end; index++) {
             int offset = index * chunkSizeBytes;
-            ByteString chunk = BodyRows.readPrefix(rows, getChunkKey(uploadId, index), end - offset);
+            ByteString chunk = BodyRows.readPrefix(rows, getChunkKey(uploadId, index), end - offset, verification);
             bytes = bytes.concat(chunk.substring(Math.max(0, start - offset), Math.min(chunk.size(), end - offset)));
         }
         return bytes;

@@ -98,7 +98,7 @@ public final class ApiException extends RuntimeException {
                     FAILURE_CODE_OVER_QUOTA,
                     FAILURE_CODE_POINT_UNAVAILABLE -> Code.CONFLICT;
             case FAILURE_CODE_LIMIT_EXCEEDED, FAILURE_CODE_INVALID_ARGUMENT -> Code.INVALID_ARGUMENT;
-            case FAILURE_CODE_INTERNAL, UNRECOGNIZED -> Code.INTERNAL;
+            case FAILURE_CODE_INTERNAL, FAILURE_CODE_DAMAGED_EMAIL, UNRECOGNIZED -> Code.INTERNAL;
         };
     }
 }

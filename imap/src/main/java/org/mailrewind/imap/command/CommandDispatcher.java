@@ -196,6 +196,7 @@ public final class CommandDispatcher {
             case FAILURE_CODE_NOT_PERMITTED, FAILURE_CODE_INVALID_ARGUMENT -> "CANNOT";
             case FAILURE_CODE_OVER_QUOTA -> "OVERQUOTA";
             case FAILURE_CODE_LIMIT_EXCEEDED -> "LIMIT";
+            case FAILURE_CODE_DAMAGED_EMAIL -> "CORRUPTION";
             default -> "UNAVAILABLE";
         };
         return code == null ? Login.createRevokedError() : ImapException.no("[" + code + "] " + refusal.getMessage());

@@ -8,8 +8,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ContentScope;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MessageInfo;
@@ -36,11 +39,15 @@ final class FetchCommand implements Command {
     private final Set<FetchItem> items = new LinkedHashSet<>();
     private OptionalLong changedSince = OptionalLong.empty();
     private boolean vanished;
+    private ContentScope scope = ContentScope.CONTENT_SCOPE_NONE;
     /** The messages that were sent and await \Seen. */
     private final UidBitmap uidsToMarkSeen = new UidBitmap();
 
     private boolean firstPage = true;
     private long sentBodyCount;
+
+    /** Ends the command once the intact messages have been sent. */
+    private @Nullable RefusedException damageRefusal;
 
     private FetchCommand(MessageSet messages) {
         this.messages = messages;
@@ -91,9 +98,10 @@ final class FetchCommand implements Command {
         if (vanished) {
             folder.reportVanishedSince(changedSince.orElseThrow(), spannedUids);
         }
+        scope = computeScope();
         FetchMessages.Builder request = FetchMessages.newBuilder()
                 .setShow(showsBody() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
-                .setContent(getScope())
+                .setContent(scope)
                 .setMaxPageBytes(PageMemory.choosePageBytes())
                 .addAllHeaderFieldNames(listFieldNames())
                 .setChangedSince(changedSince.orElse(0));
@@ -102,10 +110,13 @@ final class FetchCommand implements Command {
             sendPage(session, page, lastPage);
         });
         markSeen(session, uidsToMarkSeen.toUidSet());
+        if (damageRefusal != null) {
+            throw damageRefusal;
+        }
         return messages.describeCompletion(session, uids);
     }
 
-    private ContentScope getScope() {
+    private ContentScope computeScope() {
         return items.stream()
                 .map(FetchItem::getScope)
                 .max(Comparator.naturalOrder())
@@ -160,7 +171,9 @@ final class FetchCommand implements Command {
         }
         for (MessageInfo message : results) {
             long uid = SelectedFolder.getUid(message);
-            sendMessage(session, message, seenStored);
+            if (!trySendMessage(session, message, seenStored)) {
+                continue;
+            }
             if (showsBody) {
                 folder.recordBodyFetch(uid, sentBodyCount++ == 0);
             }
@@ -172,17 +185,44 @@ final class FetchCommand implements Command {
 
     /** Whether the items of {@code message} can be written without a further read from the shard. */
     private boolean hasRequiredContent(MessageInfo message) {
-        int requiredBytes =
-                getScope() == ContentScope.CONTENT_SCOPE_WHOLE ? message.getSizeBytes() : message.getHeaderSizeBytes();
-        return message.hasHeaderFields() || message.getContent().size() >= requiredBytes;
+        return message.hasHeaderFields() || message.getContent().size() >= getRequiredBytes(message);
     }
 
-    private void sendMessage(Session session, MessageInfo fetched, boolean seenStored) {
+    private int getRequiredBytes(MessageInfo message) {
+        return switch (scope) {
+            case CONTENT_SCOPE_WHOLE -> message.getSizeBytes();
+            case CONTENT_SCOPE_HEADER -> message.getHeaderSizeBytes();
+            case CONTENT_SCOPE_NONE, UNRECOGNIZED -> 0;
+        };
+    }
+
+    /** A page has no content for an email in which the shard found damage. Reading it again before its response starts keeps the connection open. */
+    private boolean tryLoadOmittedContent(EmailReader email) {
+        MessageInfo message = email.getMessage();
+        try {
+            if (message.getContent().isEmpty() && !hasRequiredContent(message)) {
+                email.loadPrefix(getRequiredBytes(message));
+            }
+            return true;
+        } catch (RefusedException e) {
+            if (e.getCode() != FailureCode.FAILURE_CODE_DAMAGED_EMAIL) {
+                throw e;
+            }
+            damageRefusal = e;
+            return false;
+        }
+    }
+
+    /** Returns false, having written nothing, if the email is damaged. */
+    private boolean trySendMessage(Session session, MessageInfo fetched, boolean seenStored) {
         SelectedFolder folder = session.getSelectedFolder();
         MessageInfo message = folder.getLatest(fetched);
         boolean reportsChange = (seenStored || items.contains(Attribute.FLAGS)) && folder.hasPendingFlags(message);
         Set<FetchItem> responseItems = reportsChange ? addFlagItems(session) : items;
         try (EmailReader email = new EmailReader(session, fetched)) {
+            if (!tryLoadOmittedContent(email)) {
+                return false;
+            }
             responseItems.forEach(item -> item.prepare(email));
             if (responseItems.contains(Attribute.FLAGS)) {
                 folder.announceKeywords(message.getFlags());
@@ -201,6 +241,7 @@ final class FetchCommand implements Command {
                 separator = " ";
             }
             writer.writeLine(")");
+            return true;
         }
     }
 

@@ -86,7 +86,7 @@ public final class EmailReader implements AutoCloseable {
     }
 
     /** Returns the first {@code sizeBytes} bytes, valid until this reader is closed. */
-    ByteBuffer loadPrefix(int sizeBytes) {
+    public ByteBuffer loadPrefix(int sizeBytes) {
         if (sizeBytes <= message.getContent().size()) {
             memory.addBytes(sizeBytes);
             return ByteBuffer.wrap(message.getContent().substring(0, sizeBytes).toByteArray());

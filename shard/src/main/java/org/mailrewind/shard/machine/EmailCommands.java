@@ -46,6 +46,7 @@ import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.legacy.GuardAdoption;
+import org.mailrewind.store.body.Verification;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {
@@ -230,7 +231,9 @@ public final class EmailCommands {
         MessageDigest digest = DigestUtils.getSha256Digest();
         for (int start = 0; start < email.sizeBytes(); start += EmailUploader.CHUNK_SIZE_BYTES) {
             int end = Math.min(email.sizeBytes(), start + EmailUploader.CHUNK_SIZE_BYTES);
-            digest.update(mailbox.getEmails().read(emailId, email, start, end).asReadOnlyByteBuffer());
+            digest.update(mailbox.getEmails()
+                    .read(emailId, email, start, end, Verification.SKIPPED)
+                    .asReadOnlyByteBuffer());
         }
         return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
     }

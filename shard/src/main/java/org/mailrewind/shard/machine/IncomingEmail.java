@@ -5,6 +5,7 @@ import static org.mailrewind.client.EmailUploader.CHUNK_SIZE_BYTES;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.UploadTable;
 import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.body.Verification;
 
 /** An email that is not stored yet: inline bytes, or an upload. */
 public final class IncomingEmail {
@@ -28,6 +30,7 @@ public final class IncomingEmail {
 
     private final EmailContent content;
     private final Supplier<EmailTable> emails;
+    private final Verification verification;
     private final byte[] header;
     private final int headerSizeBytes;
     private byte @Nullable [] inlineBytes;
@@ -38,6 +41,11 @@ public final class IncomingEmail {
      * @param emails the recipient's table; used only for an upload, which must be complete
      */
     public IncomingEmail(EmailContent content, Supplier<EmailTable> emails) {
+        this(content, emails, Verification.REQUIRED);
+    }
+
+    private IncomingEmail(EmailContent content, Supplier<EmailTable> emails, Verification verification) {
+        this.verification = verification;
         this.content = content;
         this.emails = emails;
         int sizeBytes = getSizeBytes(content);
@@ -57,6 +65,7 @@ public final class IncomingEmail {
     private IncomingEmail(EmailContent content, EmailTable emails, int headerSizeBytes) {
         this.content = content;
         this.emails = () -> emails;
+        verification = Verification.SKIPPED;
         this.headerSizeBytes = headerSizeBytes;
         header = read(0, Math.min(headerSizeBytes, EmailTable.MAX_STORED_HEADER_BYTES))
                 .toByteArray();
@@ -143,14 +152,8 @@ public final class IncomingEmail {
                 : () -> ByteBuffer.wrap(getInlineBytes());
     }
 
-    /** Returns the packed body of an inline email, or null for an upload or a small body. */
-    public @Nullable PackedBody packBody() {
-        return content.getData().size() - headerSizeBytes < PackedBody.MIN_PACKED_BYTES || content.hasUploadId()
-                ? null
-                : PackedBody.pack(getInlineBytes(), headerSizeBytes);
-    }
-
-    private byte[] getInlineBytes() {
+    /** The caller must not modify the result. */
+    byte[] getInlineBytes() {
         if (inlineBytes == null) {
             inlineBytes = content.getData().toByteArray();
         }
@@ -199,7 +202,9 @@ public final class IncomingEmail {
                 content.getShared() ? data.size() : StoredEmail.NOT_SHARED,
                 !body.attachmentRow().isEmpty(),
                 StoredEmail.Usage.NONE);
-        mailbox.createEmail(id, email, data.substring(0, inlineHeaderBytes), body);
+        OptionalLong headerDigest =
+                summary.hasHeaderDigest() ? OptionalLong.of(summary.getHeaderDigest()) : OptionalLong.empty();
+        mailbox.createEmail(id, email, data.substring(0, inlineHeaderBytes), headerDigest, body);
     }
 
     /** Only the stored header block holds the prefix. */
@@ -216,7 +221,7 @@ public final class IncomingEmail {
         if (!isComplete(notice, mailbox.getEmails())) {
             throw createIncompleteRefusal();
         }
-        EmailSummary summary = new IncomingEmail(notice, mailbox::getEmails).summarize();
+        EmailSummary summary = new IncomingEmail(notice, mailbox::getEmails, Verification.SKIPPED).summarize();
         store(mailbox, mailbox.getNextEmailId(), notice, summary, timeMs);
     }
 
@@ -232,7 +237,12 @@ public final class IncomingEmail {
         }
         int offset = content.getPrefix().size();
         ByteString uploaded = getUploads()
-                .read(content.getUploadId(), CHUNK_SIZE_BYTES, Math.max(0, start - offset), Math.max(0, end - offset));
+                .read(
+                        content.getUploadId(),
+                        CHUNK_SIZE_BYTES,
+                        Math.max(0, start - offset),
+                        Math.max(0, end - offset),
+                        verification);
         return content.getPrefix()
                 .substring(Math.min(start, offset), Math.min(end, offset))
                 .concat(uploaded);

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.mailrewind.store.ContentScrub;
 import org.mailrewind.store.database.ChecksumScan;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.RangeDigest;
@@ -150,7 +151,10 @@ public final class Scrubber {
     private void advance(Target replica, Progress progress) {
         boolean starting = progress.firstPass && slice - progress.startSlice < START_DURATION_SLICES;
         try {
-            if (!progress.scan.advance(replica.getDatabase(), starting ? START_RATE_FACTOR * sliceBytes : sliceBytes)) {
+            if (!progress.scan.advance(
+                    replica.getDatabase(),
+                    starting ? START_RATE_FACTOR * sliceBytes : sliceBytes,
+                    new ContentScrub(replica::reportIfCorrupt))) {
                 if (slice - progress.savedSlice >= SAVE_INTERVAL_SLICES) {
                     progress.savePosition(slice);
                 }

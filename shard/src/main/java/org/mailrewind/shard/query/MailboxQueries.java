@@ -29,6 +29,7 @@ import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidIndex;
+import org.mailrewind.store.body.Verification;
 
 /** The reads of the mailbox API, except FetchMessages. Each throws {@link RefusedException} for a refusal. */
 public final class MailboxQueries {
@@ -176,6 +177,7 @@ public final class MailboxQueries {
         }
         long start = Math.min(Integer.toUnsignedLong(request.getOffset()), email.sizeBytes());
         long length = Math.min(Integer.toUnsignedLong(request.getLength()), MAX_CONTENT_BYTES);
-        return mailbox.getEmails().read(id, email, (int) start, (int) Math.min(start + length, email.sizeBytes()));
+        return mailbox.getEmails()
+                .read(id, email, (int) start, (int) Math.min(start + length, email.sizeBytes()), Verification.REQUIRED);
     }
 }

@@ -22,6 +22,8 @@ import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.body.DamagedContentException;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +126,7 @@ final class MaildirDump {
             }
             Path messages = directory.resolve("cur");
             Path temporary = directory.resolve(".unfinished");
-            ByteString content = mailbox.getEmails().readWhole(id);
+            ByteString content = mailbox.getEmails().readWhole(id, Verification.REQUIRED);
             try (OutputStream output = Files.newOutputStream(temporary)) {
                 content.writeTo(output);
             }
@@ -161,8 +163,8 @@ final class MaildirDump {
     private static void skipIfDamaged(String description, Runnable writer) {
         try {
             writer.run();
-        } catch (StorageException e) {
-            if (e.getKind() != StorageException.Kind.CORRUPT) {
+        } catch (StorageException | DamagedContentException e) {
+            if (e instanceof StorageException storage && storage.getKind() != StorageException.Kind.CORRUPT) {
                 throw e;
             }
             LOG.error("Cannot keep {} of a discarded replica: {}", description, e.getMessage());

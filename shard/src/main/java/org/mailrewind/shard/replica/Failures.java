@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.RaftException;
+import org.mailrewind.store.body.DamagedContentException;
 import org.mailrewind.store.kv.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ public final class Failures {
                     Failure.Builder result = create(toCode(raft.getReason()), message).toBuilder();
                     raft.getLeaderHint().ifPresent(leader -> result.setLeader(leader.toString()));
                     return result.build();
+                }
+                case DamagedContentException _ -> {
+                    return create(FailureCode.FAILURE_CODE_DAMAGED_EMAIL, message);
                 }
                 case OverloadedException _ -> {
                     return create(FailureCode.FAILURE_CODE_OVERLOADED, message);
@@ -79,6 +83,15 @@ public final class Failures {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof StorageException storage && storage.getKind() == StorageException.Kind.CORRUPT) {
                 return Optional.of(storage);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public static Optional<DamagedContentException> findDamagedContent(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof DamagedContentException damage) {
+                return Optional.of(damage);
             }
         }
         return Optional.empty();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.mailrewind.store.body.DamagedContentException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ public final class ReplicaAlerts {
 
     private final Counter failedCommands;
     private final Counter mismatches;
+    private final Counter digestMismatches;
     private final Map<Key, Alert> latestAlerts = new ConcurrentHashMap<>();
 
     ReplicaAlerts(MeterRegistry registry) {
@@ -28,6 +30,9 @@ public final class ReplicaAlerts {
                 .register(registry);
         mismatches = Counter.builder("mailrewind.shard.checksum.mismatches")
                 .description("Compared ranges in which the replicas' rows differed")
+                .register(registry);
+        digestMismatches = Counter.builder("mailrewind.shard.digest.mismatches")
+                .description("Reads and writes of mail that differed from the received bytes")
                 .register(registry);
     }
 
@@ -44,6 +49,16 @@ public final class ReplicaAlerts {
     public void reportMismatch(int shard, String message) {
         LOG.error("Checksum mismatch: {}", message);
         raiseAlert(mismatches, shard, "checksum mismatch: " + message);
+    }
+
+    public void reportDamagedContent(int shard, DamagedContentException damage) {
+        String message = "digest mismatch in shard " + shard + ": " + damage.getMessage();
+        Alert latest = latestAlerts.get(new Key(digestMismatches, shard));
+        // Clients repeat a failed request.
+        if (latest == null || !latest.message().equals(message)) {
+            LOG.error("{}", message);
+        }
+        raiseAlert(digestMismatches, shard, message);
     }
 
     private void raiseAlert(Counter counter, int shard, String message) {

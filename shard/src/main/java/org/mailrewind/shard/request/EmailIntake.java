@@ -30,6 +30,7 @@ import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.Proposer;
 import org.mailrewind.shard.replica.RequestDeadline;
@@ -37,6 +38,7 @@ import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.body.DamagedContentException;
 
 /** Prepares deliveries, appends and chunks on the leader, off the apply thread: it parses the header, runs the filter and packs the body. */
 final class EmailIntake {
@@ -65,6 +67,7 @@ final class EmailIntake {
     private CompletableFuture<MailboxResponse> runAttempt(
             MailboxId id, MailboxRequest request, RequestDeadline deadline, int attemptNumber) {
         return prepareCommand(id, request, deadline)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(makeDamageRetryable(failure)))
                 .thenCompose(command -> {
                     // The caller would not learn that the email is stored, and would send it again.
                     deadline.checkNotExpired();
@@ -87,6 +90,16 @@ final class EmailIntake {
                                     nextNumber -> runAttempt(id, request, deadline, nextNumber),
                                     result == Retry.FILTER_SUPERSEDED ? Runnable::run : RETRY_DELAY);
                 });
+    }
+
+    /** A refusal would claim that no attempt of the request has applied, and the front-end's own bytes may be intact. */
+    private Throwable makeDamageRetryable(Throwable failure) {
+        DamagedContentException damage = Failures.findDamagedContent(failure).orElse(null);
+        if (damage == null) {
+            return failure;
+        }
+        resources.alerts.reportDamagedContent(replica.getShard(), damage);
+        return new RaftException(RaftException.Reason.OVERLOADED, String.valueOf(damage.getMessage()));
     }
 
     /** An upload waits for its memory before it takes a thread, so that smaller emails pass it. */
@@ -130,7 +143,7 @@ final class EmailIntake {
         boolean needsStore = getContent(request).hasUploadId()
                 || (request.hasDeliver() && filter.getScript().readsMailbox());
         if (request.hasUploadChunk()) {
-            PackedBodies.packChunk(command);
+            PackedBodies.packChunk(command, replica.getFeatureLevel());
         } else if (!needsStore) {
             describeEmail(command, filter, null, memory);
         } else {
@@ -196,7 +209,7 @@ final class EmailIntake {
                 });
             }
         }
-        PackedBodies.packBody(command, email);
+        PackedBodies.packBody(command, email, replica.getFeatureLevel());
     }
 
     private static EmailContent getContent(MailboxRequest request) {

@@ -32,6 +32,7 @@ import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.cutover.PartApplier;
 import org.mailrewind.store.kv.Family;
 
@@ -209,13 +210,15 @@ class CutoverProgressTest extends ShardFixture {
         shard.deliverMany(100, "Junk");
         runCommit(10, _ -> {});
         EmailId noticeId = new EmailId(101);
-        ByteString expected = shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(noticeId));
+        ByteString expected =
+                shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(noticeId, Verification.REQUIRED));
 
         expungeAndReclaim(UidSet.ofRange(1, shard.getFolder("INBOX").getUidNext() - 2));
 
         assertThat(shard.<StoredEmail>readMailbox(mailbox -> mailbox.getEmails().find(new EmailId(1))))
                 .isNull();
-        assertThat(shard.<ByteString>readMailbox(mailbox -> mailbox.getEmails().readWhole(noticeId)))
+        assertThat(shard.<ByteString>readMailbox(
+                        mailbox -> mailbox.getEmails().readWhole(noticeId, Verification.REQUIRED)))
                 .isEqualTo(expected);
 
         expungeAndReclaim(UidSet.ALL);

@@ -34,6 +34,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
 import org.mailrewind.store.PendingTask;
+import org.mailrewind.store.body.Verification;
 
 class ForwardingTest extends ShardFixture {
 
@@ -245,7 +246,8 @@ class ForwardingTest extends ShardFixture {
     }
 
     private String readText(Message message) {
-        return shard.readMailbox(
-                mailbox -> mailbox.getEmails().readWhole(message.emailId()).toStringUtf8());
+        return shard.readMailbox(mailbox -> mailbox.getEmails()
+                .readWhole(message.emailId(), Verification.REQUIRED)
+                .toStringUtf8());
     }
 }

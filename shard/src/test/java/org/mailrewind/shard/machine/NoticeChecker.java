@@ -14,6 +14,7 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.notice.NoticeRenderer;
 
 /** Checks the rendered bytes of a stored notice. */
@@ -24,14 +25,15 @@ final class NoticeChecker {
     static ByteString checkNotice(TestShard shard, EmailId id, MailboxDiff diff, Random random) throws IOException {
         ByteString bytes = shard.readMailbox(mailbox -> {
             EmailTable emails = mailbox.getEmails();
-            ByteString whole = emails.readWhole(id);
+            ByteString whole = emails.readWhole(id, Verification.REQUIRED);
             StoredEmail email = emails.get(id);
             assertThat(ByteString.copyFrom(emails.readHeader(id)))
                     .isEqualTo(whole.substring(0, email.headerSizeBytes()));
             for (int count = 0; count < 20; count++) {
                 int start = whole.size() - 1 - random.nextInt(count % 2 == 0 ? whole.size() : 200);
                 int end = Math.min(whole.size(), start + 1 + random.nextInt(count % 4 == 0 ? 20_000 : 100));
-                assertThat(emails.read(id, email, start, end)).isEqualTo(whole.substring(start, end));
+                assertThat(emails.read(id, email, start, end, Verification.REQUIRED))
+                        .isEqualTo(whole.substring(start, end));
             }
             return whole;
         });

@@ -37,6 +37,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.cutover.PartBuilder;
 import org.mailrewind.store.kv.Family;
 
@@ -411,7 +412,8 @@ class RetentionTest extends ShardFixture {
     }
 
     private String readEmail(long emailId) {
-        return shard.readMailbox(
-                mailbox -> mailbox.getEmails().readWhole(new EmailId(emailId)).toStringUtf8());
+        return shard.readMailbox(mailbox -> mailbox.getEmails()
+                .readWhole(new EmailId(emailId), Verification.REQUIRED)
+                .toStringUtf8());
     }
 }

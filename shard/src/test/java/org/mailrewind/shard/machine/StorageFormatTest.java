@@ -25,6 +25,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.database.Database;
 
 /** Opens a checkpoint that each released storage format wrote. Never regenerate an existing one. */
@@ -78,11 +79,12 @@ class StorageFormatTest {
                                     .setResolvePoint(Point.newBuilder().setSnapshot("before")))
                             .getPosition())
                     .isEqualTo(4);
-            ByteString email = shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(1)));
+            ByteString email =
+                    shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(1), Verification.REQUIRED));
             assertThat(email).isEqualTo(Requests.createEmailWithAttachment("misfiled"));
             if (format >= 2) {
-                ByteString notice =
-                        shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(new EmailId(6)));
+                ByteString notice = shard.readMailbox(
+                        mailbox -> mailbox.getEmails().readWhole(new EmailId(6), Verification.REQUIRED));
                 assertThat(notice.toStringUtf8()).contains("X-Mailrewind-Undo: u1", "Subject of " + new EmailId(1));
             }
 

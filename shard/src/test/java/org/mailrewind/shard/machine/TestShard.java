@@ -142,9 +142,9 @@ final class TestShard implements AutoCloseable {
                     ? request.getDeliver().getContent()
                     : request.getAppend().getContent();
             IncomingEmail email = new IncomingEmail(content, () -> null);
-            PackedBodies.packBody(command.setEmail(email.summarize()), email);
+            PackedBodies.packBody(command.setEmail(email.summarize()), email, FeatureLevel.RELEASE_0_3);
         } else if (request.hasUploadChunk()) {
-            PackedBodies.packChunk(command);
+            PackedBodies.packChunk(command, FeatureLevel.RELEASE_0_3);
         }
         Verdict.Builder verdict = command.getVerdictBuilder();
         for (String folder : folders) {

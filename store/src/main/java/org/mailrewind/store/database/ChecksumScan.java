@@ -5,8 +5,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.RowReader;
 
 /** One pass that reads every row of a database, and so verifies the checksum of every live block and blob. */
 public final class ChecksumScan {
@@ -14,6 +16,12 @@ public final class ChecksumScan {
     static final int MIN_ROW_COST_BYTES = 256;
 
     static final byte[] LAST_KEY = createLastKey();
+
+    /** A further check of a row whose checksums match. */
+    public interface RowCheck {
+        /** Passes the size of each other row that it reads to {@code readListener}. */
+        void checkRow(RowReader rows, Family family, byte[] key, byte[] value, IntConsumer readListener);
+    }
 
     private final Queue<Family> families = new ArrayDeque<>(List.of(Family.values()));
     private byte[] nextKey = new byte[0];
@@ -47,6 +55,11 @@ public final class ChecksumScan {
      * @throws StorageException if a checksum does not match
      */
     public boolean advance(Database database, long byteCount) {
+        return advance(database, byteCount, (_, _, _, _, _) -> {});
+    }
+
+    /** Like {@link #advance(Database, long)}, and passes each row to {@code check}. */
+    public boolean advance(Database database, long byteCount, RowCheck check) {
         remainingBytes += byteCount;
         if (remainingBytes < 0) {
             return false;
@@ -59,7 +72,14 @@ public final class ChecksumScan {
                             nextKey = cursor.getKey();
                             return false;
                         }
-                        remainingBytes -= Math.max(MIN_ROW_COST_BYTES, cursor.getValue().length);
+                        byte[] value = cursor.getValue();
+                        remainingBytes -= Math.max(MIN_ROW_COST_BYTES, value.length);
+                        check.checkRow(
+                                snapshot,
+                                families.element(),
+                                cursor.getKey(),
+                                value,
+                                readBytes -> remainingBytes -= readBytes);
                     }
                 }
                 nextKey = new byte[0];

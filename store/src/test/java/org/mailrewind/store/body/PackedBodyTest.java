@@ -28,7 +28,7 @@ class PackedBodyTest {
         byte[] attachment = generateBytes(30_001);
         byte[] body = (TEXT + encode(attachment, digitCount, hasCr ? "\r\n" : "\n")).getBytes(US_ASCII);
 
-        PackedBody packed = PackedBody.pack(body, 0);
+        PackedBody packed = PackedBody.pack(body, 0, true);
 
         int bytesPerLine = digitCount / 4 * 3;
         assertThat(packed.attachmentRow().toByteArray())
@@ -41,7 +41,7 @@ class PackedBodyTest {
     void compressibleAttachmentIsCompressedAfterDecoding() {
         byte[] body = encode(TEXT.repeat(10).getBytes(US_ASCII), 76, "\r\n").getBytes(US_ASCII);
 
-        PackedBody packed = PackedBody.pack(body, 0);
+        PackedBody packed = PackedBody.pack(body, 0, true);
 
         assertThat(packed.attachmentRow().size()).isBetween(1, 200);
         assertThat(unpack(packed)).isEqualTo(body);
@@ -54,7 +54,7 @@ class PackedBodyTest {
             for (int octet = 0; octet < 256; octet++) {
                 byte[] body = original.clone();
                 body[index] = (byte) octet;
-                assertThat(Arrays.mismatch(unpack(PackedBody.pack(body, 0)), body))
+                assertThat(Arrays.mismatch(unpack(PackedBody.pack(body, 0, true)), body))
                         .isEqualTo(-1);
             }
         }
@@ -75,7 +75,7 @@ class PackedBodyTest {
                     Arrays.copyOf(mixture.toByteArray(), mixture.size() - random.nextInt(1 + mixture.size() / 8));
             int start = random.nextInt(1 + bytes.length / 8);
 
-            PackedBody packed = PackedBody.pack(bytes, start);
+            PackedBody packed = PackedBody.pack(bytes, start, round % 2 == 0);
 
             assertThat(unpack(packed)).isEqualTo(Arrays.copyOfRange(bytes, start, bytes.length));
             packedCount += packed.attachmentRow().isEmpty() ? 0 : 1;
@@ -85,9 +85,11 @@ class PackedBodyTest {
 
     @Test
     void prefixBeforeTheFirstRunNeedsNoAttachmentRow() {
-        PackedBody packed = PackedBody.pack((TEXT + encode(generateBytes(9000), 76, "\r\n")).getBytes(US_ASCII), 0);
+        PackedBody packed =
+                PackedBody.pack((TEXT + encode(generateBytes(9000), 76, "\r\n")).getBytes(US_ASCII), 0, true);
 
-        ByteString prefix = decodeRow(packed).unpackPrefix(TEXT.length(), () -> fail("read the attachment row"));
+        ByteString prefix = decodeRow(packed)
+                .unpackPrefix(TEXT.length(), () -> fail("read the attachment row"), Verification.REQUIRED);
 
         assertThat(prefix.toStringUtf8()).isEqualTo(TEXT);
     }
@@ -95,7 +97,7 @@ class PackedBodyTest {
     @Test
     void attachmentRowOfAnotherSizeIsCorrupt() {
         PackedBody packed =
-                PackedBody.pack(encode(generateBytes(9000), 76, "\r\n").getBytes(US_ASCII), 0);
+                PackedBody.pack(encode(generateBytes(9000), 76, "\r\n").getBytes(US_ASCII), 0, false);
         PackedBody truncated =
                 new PackedBody(packed.bodyRow(), packed.attachmentRow().substring(3));
 
@@ -105,11 +107,45 @@ class PackedBodyTest {
                 .isEqualTo(StorageException.Kind.CORRUPT);
     }
 
+    @Test
+    void defectiveCompressionLeavesTheBodyUnpacked() {
+        byte[] body = TEXT.getBytes(US_ASCII);
+
+        PackedBody packed = PackedBody.pack(body, 0, true, bytes -> BodyCompression.compress(new byte[bytes.length]));
+
+        assertThat(unpack(packed)).isEqualTo(body);
+    }
+
+    @Test
+    void damageToAnyByteOfARowWithDigestsIsNeitherReturnedNorAStorageFailure() {
+        String text = TEXT + encode(TEXT.getBytes(US_ASCII), 76, "\r\n");
+        PackedBody packed = PackedBody.pack(text.getBytes(US_ASCII), 0, true);
+        int bodyRowBytes = packed.bodyRow().size();
+        for (int index = 1; index < bodyRowBytes + packed.attachmentRow().size(); index++) {
+            byte[] rows = packed.bodyRow().concat(packed.attachmentRow()).toByteArray();
+            rows[index] ^= 1;
+            for (int length : new int[] {100, text.length()}) {
+                String prefix;
+                try {
+                    prefix = new BodyRow(rows, bodyRowBytes)
+                            .unpackPrefix(
+                                    length, () -> ByteBuffer.wrap(rows).position(bodyRowBytes), Verification.REQUIRED)
+                            .toStringUtf8();
+                } catch (RuntimeException e) {
+                    assertThat(e).isNotInstanceOf(StorageException.class);
+                    continue;
+                }
+                assertThat(prefix).isEqualTo(text.substring(0, length));
+            }
+        }
+    }
+
     private static byte[] unpack(PackedBody packed) {
         return decodeRow(packed)
                 .unpackPrefix(
                         packed.getSizeBytes(),
-                        () -> ByteBuffer.wrap(packed.attachmentRow().toByteArray()))
+                        () -> ByteBuffer.wrap(packed.attachmentRow().toByteArray()),
+                        Verification.REQUIRED)
                 .toByteArray();
     }
 

@@ -22,6 +22,7 @@ import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.body.Verification;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -162,7 +163,7 @@ final class EmailScan {
         try (ShardView view = shard.openView()) {
             byte[] stored = getMailbox(view, member.mailboxId())
                     .getEmails()
-                    .readWhole(member.emailId())
+                    .readWhole(member.emailId(), Verification.SKIPPED)
                     .toByteArray();
             return ScanInput.parse(member.deliver().getEnvelope().getSender(), stored);
         }

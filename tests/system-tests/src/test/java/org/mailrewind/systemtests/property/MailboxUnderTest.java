@@ -24,6 +24,7 @@ import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.systemtests.reference.MessageKey;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.systemtests.reference.ReferenceMailbox;
 import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.reference.Verb;
@@ -114,7 +115,8 @@ final class MailboxUnderTest {
 
     NoticeRecords readNotice(long emailId) {
         try (ShardView view = shard.openView()) {
-            return NoticeRecords.parseNotice(view.findMailbox(id).getEmails().readWhole(new EmailId(emailId)));
+            return NoticeRecords.parseNotice(
+                    view.findMailbox(id).getEmails().readWhole(new EmailId(emailId), Verification.REQUIRED));
         }
     }
 
