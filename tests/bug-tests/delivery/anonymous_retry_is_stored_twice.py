@@ -3,7 +3,7 @@
 
 The server receives exactly what it would from a script that sends one alert twice, for which two messages are right.
 The sender here discards the first reply. The control's email has a Message-ID.
-Expected: 1 message. Got: 2.
+Expected (docs/reference/reliability.md, "Mail that is sent twice"): 2 messages, and 1 in the control.
 """
 
 import sys
@@ -21,7 +21,7 @@ def find_violation(options):
         for _ in range(2):
             cluster.deliver_email(MAILBOX, content)
         counts = cluster.count_messages(MAILBOX)
-        return None if counts == {"INBOX": 1} else f"an email and its retry left {counts}"
+        return None if counts == {"INBOX": 1 if options.control else 2} else f"an email and its retry left {counts}"
 
 
 if __name__ == "__main__":

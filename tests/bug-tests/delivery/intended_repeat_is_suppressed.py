@@ -3,7 +3,7 @@
 
 The server receives exactly what it would from a sender that had missed the first 250, for which one message is right.
 The control's second email has another Received field, as an MTA would give it.
-Expected: 2 messages. Got: 1.
+Expected (docs/reference/reliability.md, "Mail that is sent twice"): 1 message, and 2 in the control.
 """
 
 import sys
@@ -21,7 +21,7 @@ def find_violation(options):
         cluster.deliver_email(MAILBOX, content)
         cluster.deliver_email(MAILBOX, content.replace(b"id report", b"id second") if options.control else content)
         counts = cluster.count_messages(MAILBOX)
-        return None if counts == {"INBOX": 2} else f"two transactions left {counts}"
+        return None if counts == {"INBOX": 2 if options.control else 1} else f"two transactions left {counts}"
 
 
 if __name__ == "__main__":

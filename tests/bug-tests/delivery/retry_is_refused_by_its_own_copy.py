@@ -4,7 +4,7 @@
 Trigger: the email takes over half of the quota. The control has no quota.
   late (quota-1): before the repeat, the cluster restarts with clocks that are 3 days ahead (needs libfaketime).
   exceeded (quota-1): before the repeat, the quota is lowered below the mailbox's size.
-Expected (docs/reference/protocols.md, "Repeated deliveries"): 250 for the repeat, and 452 for another email. Got: 452 for both.
+Expected (docs/reference/protocols.md, "Repeated deliveries"): 250 for the repeat, and 452 for another email.
 """
 
 import glob

@@ -3,7 +3,7 @@
 
 A sender that stuffs after every LF sends the same bytes for a line with one dot, and needs that dot removed.
 The control's line has one dot, which is kept.
-Expected: the stored body equals the sent one. Got: one dot less.
+Expected (docs/reference/reliability.md, "Two dots after a bare line feed"): one dot, and no other change.
 """
 
 import sys
@@ -24,7 +24,7 @@ def find_violation(options):
             client.connection.sendall(build_email("report", body=body) + b".\r\n")
             require_equal(client.read_reply()[:3], "250", "reply to the content")
         ((_, _, stored),) = cluster.fetch_messages(MAILBOX)
-        return None if stored.endswith(body.encode()) else f"the stored email ends with {stored[-20:]!r}"
+        return None if stored.endswith(b"first\n.second\r\n") else f"the stored email ends with {stored[-20:]!r}"
 
 
 if __name__ == "__main__":

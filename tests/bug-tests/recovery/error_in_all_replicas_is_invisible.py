@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""An error that all replicas share, and that their checksums do not show, is served (the rest of known item L5).
+"""An error that all replicas share, and that their checksums do not show, is served.
 
 Trigger:  all three nodes get the same change to a stored body, which keeps its CRC-32C. It stands for a defect that wrote
           the wrong bytes everywhere. With --control, nothing is changed.
-Expected: the original body is served, or none.
+Expected: FETCH omits that email, sends the next one and ends with NO [CORRUPTION]. The shard still accepts mail.
 Got:      the changed body is served.
 """
 
 import argparse
+import imaplib
 import os
 import sys
 
@@ -16,6 +17,15 @@ from cluster_harness import Cluster, find_bytes, run_main, wait_until
 
 ADDRESS = "user@example.org"
 CRC32C_POLYNOMIAL = bytes([0xF1, 0x76, 0xEC, 0x05, 0x01])
+INTACT_EMAIL = b"Subject: second\r\n\r\ntext\r\n"
+
+
+def append_intact_email(cluster: Cluster) -> bool:
+    try:
+        with cluster.open_session(ADDRESS) as session:
+            return session.append("INBOX", None, None, INTACT_EMAIL)[0] == "OK"
+    except (OSError, imaplib.IMAP4.error):
+        return False
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
@@ -38,11 +48,16 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                     file.seek(offset)
                     file.write(bytes(left ^ right for left, right in zip(needle, CRC32C_POLYNOMIAL)))
             cluster.start_node(number)
-        cluster.read_inbox(ADDRESS)
+        wait_until(lambda: append_intact_email(cluster), 60, "an APPEND after the restart")
         with cluster.open_session(ADDRESS) as session:
             session.select("INBOX", readonly=True)
-            result, data = session.fetch("1", "(BODY.PEEK[])")
-        return "a changed body is served" if result == "OK" and needle not in data[0][1] else None
+            result, data = session.fetch("1:2", "(BODY.PEEK[])")
+            responses = data if result == "OK" else session.response("FETCH")[1]
+        emails = [response[1] for response in responses if isinstance(response, tuple)]
+        if result == "OK":
+            return None if needle in emails[0] else "a changed body is served"
+        is_expected = not arguments.control and b"[CORRUPTION]" in data[0] and emails == [INTACT_EMAIL]
+        return None if is_expected else f"FETCH sent {len(emails)} emails, and ended with {data}"
 
 
 if __name__ == "__main__":

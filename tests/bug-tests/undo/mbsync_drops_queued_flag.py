@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-r"""mbsync drops a queued flag change of a message that an undo has moved (L9). Needs mbsync.
+r"""mbsync drops a queued flag change of a message that an undo has moved. Needs mbsync.
 
 Trigger: mbsync downloads a misfiled email, and the user flags the local file. An undo moves the email to INBOX, and mbsync
 runs again. In the control, mbsync also runs before the undo.
-Expected: the email in INBOX has \Flagged. Got: it has no flag, and mbsync exits with 0.
+Expected (docs/reference/reliability.md, "Offline changes to mail that an undo moves"): the email is in INBOX without the flag,
+and the notice says to check offline changes. The control keeps the flag.
 """
 
 import subprocess
@@ -52,7 +53,10 @@ def check_flag(cluster: Cluster, is_control: bool) -> str | None:
     cluster.run_undo(rewind_point, filter="keep;")
     run_mbsync()
     (message,) = (message for message in cluster.list_messages(ADDRESS) if NOTICE_KEYWORD not in message["flags"])
-    return None if r"\Flagged" in message["flags"] else f"the email in {message['folder']} has the flags {message['flags']}"
+    if message["folder"] != "INBOX" or (r"\Flagged" in message["flags"]) != is_control:
+        return f"the email in {message['folder']} has the flags {message['flags']}"
+    is_mentioned = any(b"while offline" in file.read_bytes() for file in (maildir / "INBOX").glob("*/*:2,*"))
+    return None if is_mentioned else "the notice does not mention offline changes"
 
 
 run_script(check_flag, __doc__, 24200)

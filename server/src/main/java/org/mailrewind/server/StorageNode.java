@@ -130,6 +130,7 @@ final class StorageNode {
         return ShardOptions.defaults(configuration.dataDirectory().resolve("shards"))
                 .withMemoryBytes(storage.memory().bytes())
                 .withRetention(storage.retention(), storage.retentionBudget().bytes())
+                .withDuplicateWindow(storage.duplicateWindow())
                 .withScrubBytesPerSecond(storage.scrubRate().bytes());
     }
 

@@ -469,6 +469,7 @@ class ShardHostTest {
                 32 << 20,
                 Duration.ofDays(7),
                 Long.MAX_VALUE,
+                Duration.ofDays(7),
                 1 << 20,
                 clock::get,
                 () -> FeatureLevel.LATEST));

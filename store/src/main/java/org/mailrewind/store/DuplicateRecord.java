@@ -14,7 +14,7 @@ import org.mailrewind.store.kv.Encoder;
  */
 public record DuplicateRecord(long timeMs, EmailId emailId, boolean tagSpecific, long completionTimeMs) {
     /** Senders retry for up to five days (RFC 5321 4.5.4.1). */
-    public static final long WINDOW_MS = Duration.ofDays(7).toMillis();
+    public static final long DEFAULT_WINDOW_MS = Duration.ofDays(7).toMillis();
 
     static DuplicateRecord decode(byte[] value) {
         Decoder in = new Decoder(value);

@@ -63,7 +63,9 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                     }
                     case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY -> isRedirectExpired(value);
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
-                    case Keys.DUPLICATE, Keys.DISCARD_MARK -> isOlderThan(value, DuplicateRecord.WINDOW_MS);
+                    // Imports have duplicate records too, and need them however short the window is.
+                    case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->
+                        isOlderThan(value, Math.max(shard.getDuplicateWindowMs(), DuplicateRecord.DEFAULT_WINDOW_MS));
                     case Keys.UPLOAD -> isUploadExpired(value);
                     case Keys.TRACKED_ID ->
                         new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();

@@ -57,6 +57,7 @@ public final class Keys {
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     public static final char FAMILY_MEMBER = 'a'; // family id, message id
+    static final char RECENT_DELIVERY = 'f'; // sender hash, size; the value is the time from which it expires
     /** Above every tag. */
     static final char LAST = '~';
 

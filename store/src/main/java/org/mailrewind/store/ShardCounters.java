@@ -45,6 +45,9 @@ public final class ShardCounters {
     /** Likewise for feature level 4. */
     long lastPositionBelowLevel4;
 
+    /** Stored from feature level 4 on. */
+    long duplicateWindowMs = DuplicateRecord.DEFAULT_WINDOW_MS;
+
     /** The salt of the positions above {@code idSaltStartPosition}. Both are stored from {@code RELEASE_0_3} on. */
     int idSalt;
 
@@ -93,6 +96,7 @@ public final class ShardCounters {
         }
         if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_4)) {
             counters.lastPositionBelowLevel4 = in.readVarint();
+            counters.duplicateWindowMs = in.readVarint();
         }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
@@ -127,7 +131,7 @@ public final class ShardCounters {
             out.putVarint(lastPositionBelowLevel3).putVarint(idSalt).putVarint(idSaltStartPosition);
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_4)) {
-            out.putVarint(lastPositionBelowLevel4);
+            out.putVarint(lastPositionBelowLevel4).putVarint(duplicateWindowMs);
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());

@@ -83,6 +83,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return LostContent.readLastEmailId(rows);
     }
 
+    /** Returns for how long after a delivery the same bytes are a repeat. */
+    public long getDuplicateWindowMs() {
+        return getCounters().duplicateWindowMs;
+    }
+
     /** Returns the points at which the shard may have lost entries, oldest first. */
     public List<HistoryGap> listGaps() {
         return getCounters().gaps;

@@ -327,6 +327,10 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         NoticeWordingTable.put(buffer, undo, settings);
     }
 
+    public void setDuplicateWindowMs(long windowMs) {
+        counters.duplicateWindowMs = windowMs;
+    }
+
     public void putOperation(long operationId, StoredOperation operation) {
         buffer.put(META, Keys.of(Keys.OPERATION, operationId), operation.encode());
     }

@@ -11,6 +11,7 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.SetNotice;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.WordingLayers;
 import org.mailrewind.model.proto.DomainWording;
 import org.mailrewind.model.proto.NoticeSettings;
@@ -27,7 +28,9 @@ public final class NoticeCommands {
     /** Returns all wordings that apply to the notices of {@code undo}. */
     public static NoticeSettings getSettings(CoordinatorStateOrBuilder state, Undo undo) {
         return state.getNoticeSettings().toBuilder()
-                .setUndo(undo.getNotice().toBuilder().setRepairKind(classifyRepair(undo.getRepair())))
+                .setUndo(undo.getNotice().toBuilder()
+                        .setRepairKind(classifyRepair(undo.getRepair()))
+                        .setMentionsOfflineChanges(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4)))
                 .build();
     }
 

@@ -18,6 +18,12 @@ public record StorageSettings(
         ByteSize retentionBudget,
 
         @Setting(
+                value =
+                        "For how long the same bytes from one sender count as a retry. Use the same value on every node.",
+                defaultValue = "7d")
+        Duration duplicateWindow,
+
+        @Setting(
                 value = "The bytes per second that the node reads in the background to verify checksums.",
                 defaultValue = "8MiB")
         ByteSize scrubRate,
@@ -38,11 +44,18 @@ public record StorageSettings(
     private static final long MIN_MEMORY_BYTES = 32L << 20;
     private static final long MIN_LOG_BYTES = 2L << 20;
 
+    /** Far above the duration of a transaction, whose completion needs its duplicate record. */
+    private static final Duration MIN_DUPLICATE_WINDOW = Duration.ofHours(1);
+
     public StorageSettings {
         if (memory.bytes() < MIN_MEMORY_BYTES) {
             throw new InvalidSettingException("memory", "the minimum is " + new ByteSize(MIN_MEMORY_BYTES));
         }
         retentionBudget.requirePositive("retention_budget");
+        if (duplicateWindow.compareTo(MIN_DUPLICATE_WINDOW) < 0) {
+            throw new InvalidSettingException(
+                    "duplicate_window", "the minimum is " + MIN_DUPLICATE_WINDOW.toHours() + "h");
+        }
         scrubRate.requirePositive("scrub_rate");
         transferRate.requirePositive("transfer_rate");
         if (logSize.bytes() < MIN_LOG_BYTES) {

@@ -92,6 +92,10 @@ final class CommandApplier {
             case CORRECT_TIME_MS -> shard.correctTime(command.getCorrectTimeMs());
             case RECORD_GAP -> new GapCommands(shard).recordGap(command.getRecordGap(), undoApplier);
             case WRAP_PASSWORD_HASH -> new ControlCommands(shard).wrapPasswordHash(command.getWrapPasswordHash());
+            case DUPLICATE_WINDOW_MS -> {
+                shard.setDuplicateWindowMs(command.getDuplicateWindowMs());
+                yield true;
+            }
             case COMPACT_SEGMENT -> {
                 shard.compactSegment(command.getCompactSegment());
                 yield true;

@@ -123,7 +123,7 @@ final class DuplicateDetector {
         if (record == null || firstLevel) {
             return record;
         }
-        boolean expired = timeMs - record.timeMs() >= DuplicateRecord.WINDOW_MS
+        boolean expired = timeMs - record.timeMs() >= mailbox.getShard().getDuplicateWindowMs()
                 || (record.completionTimeMs() != 0 && timeMs - record.completionTimeMs() >= COMPLETED_WINDOW_MS);
         return expired ? null : record;
     }

@@ -39,6 +39,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.Selected;
+import org.mailrewind.store.RecentDeliveryTable;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
@@ -112,6 +113,9 @@ public final class EmailCommands {
                 .setVerdict(limitFolderCreation(command.getVerdict()))
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
+        if (first == null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            new RecentDeliveryTable(mailbox).putDelivery(deliver);
+        }
         if (first != null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
             RepeatHeader header = isStored
                     ? RepeatHeaders.encodeHeader(

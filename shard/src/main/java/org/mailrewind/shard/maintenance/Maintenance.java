@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.machine.FollowUps;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.DeliverFollowUp;
@@ -173,6 +174,11 @@ public final class Maintenance {
     }
 
     private CompletableFuture<Boolean> startRetentionStep(ShardView view) {
+        long duplicateWindowMs = resources.options.duplicateWindow().toMillis();
+        if (view.getDuplicateWindowMs() != duplicateWindowMs
+                && view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            return submit(Command.newBuilder().setDuplicateWindowMs(duplicateWindowMs), false);
+        }
         long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         RetentionSchedule schedule = retention;
         if (schedule == null) {

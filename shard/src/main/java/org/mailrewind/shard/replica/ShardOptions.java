@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Supplier;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.store.DuplicateRecord;
 
 /**
  * The settings that all shard replicas of a node share.
@@ -14,6 +15,7 @@ import org.mailrewind.model.FeatureLevel;
  * @param retentionWindow how far back an undo can rewind
  * @param retentionBudgetBytes per shard: the uncompressed size of history and removed mail above which the window
  *     shrinks
+ * @param duplicateWindow for how long after a delivery the same bytes are a repeat
  * @param scrubBytesPerSecond the rate at which the node reads its data in the background to verify checksums
  * @param clock stamps log entries
  * @param clusterFeatureLevel returns the level of this node's latest topology
@@ -23,6 +25,7 @@ public record ShardOptions(
         long memoryBytes,
         Duration retentionWindow,
         long retentionBudgetBytes,
+        Duration duplicateWindow,
         long scrubBytesPerSecond,
         InstantSource clock,
         Supplier<FeatureLevel> clusterFeatureLevel) {
@@ -46,6 +49,7 @@ public record ShardOptions(
                 512L << 20,
                 Duration.ofDays(7),
                 1L << 40,
+                Duration.ofMillis(DuplicateRecord.DEFAULT_WINDOW_MS),
                 8L << 20,
                 InstantSource.system(),
                 () -> FeatureLevel.LATEST);
@@ -57,6 +61,7 @@ public record ShardOptions(
                 bytes,
                 retentionWindow,
                 retentionBudgetBytes,
+                duplicateWindow,
                 scrubBytesPerSecond,
                 clock,
                 clusterFeatureLevel);
@@ -64,7 +69,26 @@ public record ShardOptions(
 
     public ShardOptions withRetention(Duration window, long budgetBytes) {
         return new ShardOptions(
-                dataDirectory, memoryBytes, window, budgetBytes, scrubBytesPerSecond, clock, clusterFeatureLevel);
+                dataDirectory,
+                memoryBytes,
+                window,
+                budgetBytes,
+                duplicateWindow,
+                scrubBytesPerSecond,
+                clock,
+                clusterFeatureLevel);
+    }
+
+    public ShardOptions withDuplicateWindow(Duration window) {
+        return new ShardOptions(
+                dataDirectory,
+                memoryBytes,
+                retentionWindow,
+                retentionBudgetBytes,
+                window,
+                scrubBytesPerSecond,
+                clock,
+                clusterFeatureLevel);
     }
 
     public ShardOptions withClock(InstantSource newClock) {
@@ -73,6 +97,7 @@ public record ShardOptions(
                 memoryBytes,
                 retentionWindow,
                 retentionBudgetBytes,
+                duplicateWindow,
                 scrubBytesPerSecond,
                 newClock,
                 clusterFeatureLevel);
@@ -80,12 +105,26 @@ public record ShardOptions(
 
     public ShardOptions withClusterFeatureLevel(Supplier<FeatureLevel> level) {
         return new ShardOptions(
-                dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, scrubBytesPerSecond, clock, level);
+                dataDirectory,
+                memoryBytes,
+                retentionWindow,
+                retentionBudgetBytes,
+                duplicateWindow,
+                scrubBytesPerSecond,
+                clock,
+                level);
     }
 
     public ShardOptions withScrubBytesPerSecond(long rate) {
         return new ShardOptions(
-                dataDirectory, memoryBytes, retentionWindow, retentionBudgetBytes, rate, clock, clusterFeatureLevel);
+                dataDirectory,
+                memoryBytes,
+                retentionWindow,
+                retentionBudgetBytes,
+                duplicateWindow,
+                rate,
+                clock,
+                clusterFeatureLevel);
     }
 
     /** Returns how often deleted rows are erased from the files: the retention window, between a minute and a week. */

@@ -12,8 +12,11 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
@@ -29,10 +32,14 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.shard.query.MailboxQueries;
 import org.mailrewind.store.DuplicateRecord;
+import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.kv.Family;
 
 class DeliveryTest extends ShardFixture {
 
@@ -156,9 +163,10 @@ class DeliveryTest extends ShardFixture {
 
         update.getUpdateAccountBuilder().setQuotaBytes(1);
         shard.control(update);
-        assertRecipientRefused("bob@example.net", sizeBytes);
+        checkRecipient("bob@example.net", sizeBytes);
+        assertRecipientRefused("carol@example.net", sizeBytes);
 
-        shard.timeMs += DuplicateRecord.WINDOW_MS - 3_600_000;
+        shard.timeMs += DuplicateRecord.DEFAULT_WINDOW_MS - 3_600_000;
         update.getUpdateAccountBuilder().setQuotaBytes(sizeBytes);
         shard.control(update);
         checkRecipient("bob@example.net", sizeBytes);
@@ -181,6 +189,57 @@ class DeliveryTest extends ShardFixture {
         }
 
         checkRecipient("bob@example.net", sizeBytes);
+    }
+
+    @Test
+    void fullMailboxAcceptsTheRecipientOfAScannedRepeatAfterItsHistoryHasExpired() {
+        MailboxRequest.Builder request = deliver("a");
+        request.getDeliverBuilder().setScanRecord(ByteString.copyFrom(new byte[30_000]));
+        shard.write(request, "INBOX");
+        shard.control(ControlRequest.newBuilder()
+                .setUpdateAccount(UpdateAccount.newBuilder()
+                        .setAddress(Requests.ADDRESS)
+                        .setQuotaBytes(createEmail("a").getData().size())));
+
+        expireHistoryAfter(Duration.ofDays(1));
+
+        assertThat(shard.listHistory()).isEmpty();
+        checkRecipient("bob@example.net", 41_000);
+        assertRecipientRefused("bob@example.net", 100);
+        int rowCount = shard.dumpRows(Family.STATE).size();
+        expireHistoryAfter(Duration.ofDays(7));
+        assertThat(shard.dumpRows(Family.STATE))
+                .as("without the duplicate record and the recent delivery")
+                .hasSize(rowCount - 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 30})
+    void duplicateWindowEndsAtItsConfiguredAge(int windowDays) {
+        shard.apply(Command.newBuilder()
+                .setDuplicateWindowMs(Duration.ofDays(windowDays).toMillis()));
+        shard.write(deliver("a"), "INBOX");
+
+        expireHistoryAfter(Duration.ofDays(windowDays).minusHours(1));
+        assertThat(shard.write(deliver("a"), "INBOX").getDelivered().getDuplicate())
+                .isTrue();
+        expireHistoryAfter(Duration.ofHours(2));
+        assertThat(shard.write(deliver("a"), "INBOX").getDelivered().getDuplicate())
+                .isFalse();
+    }
+
+    private void expireHistoryAfter(Duration delay) {
+        shard.timeMs += delay.toMillis();
+        shard.apply(Command.newBuilder()
+                .setAdvanceHorizon(AdvanceHorizon.newBuilder()
+                        .setElapsedMs(2 * delay.toMillis())
+                        .setWindowMs(1000)));
+        for (RetentionSweep sweep = new RetentionSweep(1000); !sweep.isDone(); ) {
+            shard.apply(Command.newBuilder()
+                    .setReclaim(Reclaim.newBuilder()
+                            .setWindowMs(1000)
+                            .addAllCandidates(shard.read(sweep::findCandidates))));
+        }
     }
 
     private void assertRecipientRefused(String sender, long declaredSizeBytes) {

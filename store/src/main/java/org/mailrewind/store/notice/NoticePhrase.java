@@ -46,7 +46,8 @@ public enum NoticePhrase {
     FOLLOW_UP_NOT_FORWARDED("""
             We repaired your mailbox and moved some of your messages. Your mail\r
             program then changed a range of messages in their old folder. We left\r
-            the moved ones as they are. If you meant them too, repeat the change.""");
+            the moved ones as they are. If you meant them too, repeat the change."""),
+    OFFLINE_CHANGES("If you changed a moved message while offline, check that your change was kept.");
 
     private final String defaultText;
 

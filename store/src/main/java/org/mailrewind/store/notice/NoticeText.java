@@ -73,6 +73,11 @@ final class NoticeText {
             }
         }
         output.appendAscii(CRLF);
+        if (wording.getMentionsOfflineChanges()
+                && root.getFollowUpRevision() == 0
+                && root.getChangeCounts(ChangeKind.CHANGE_KIND_MOVED_VALUE) > 0) {
+            writePhrase(NoticePhrase.OFFLINE_CHANGES).appendAscii(CRLF);
+        }
         writeCount(NoticePhrase.UNLISTED_COUNT, unlistedCount);
         writePhrase(NoticePhrase.ATTACHMENT).appendAscii(CRLF);
     }

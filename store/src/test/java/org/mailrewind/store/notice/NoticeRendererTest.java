@@ -83,6 +83,19 @@ class NoticeRendererTest {
     }
 
     @Test
+    void offlineChangesAreMentionedOnlyWithMovedMessages() {
+        NoticeWording wording =
+                NoticeWording.newBuilder().setMentionsOfflineChanges(true).build();
+        NoticeRoot root = createRoot(6, false);
+        NoticeRoot withoutMoves = root.toBuilder()
+                .setChangeCounts(ChangeKind.CHANGE_KIND_MOVED_VALUE, 0)
+                .build();
+
+        assertThat(NoticeRenderer.of(root, wording).renderText()).contains("while offline");
+        assertThat(NoticeRenderer.of(withoutMoves, wording).renderText()).doesNotContain("while offline");
+    }
+
+    @Test
     void dateBefore1970IsValid() {
         NoticeChange.Builder change = createChange(0, "a").toBuilder();
         change.getEmailBuilder().setDateSeconds(-1);
