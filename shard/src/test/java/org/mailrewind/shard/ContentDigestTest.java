@@ -26,6 +26,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Changes to an email that no checksum of a file or connection shows. */

@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.ContentDigest;
 
 class HeaderRowTest {
+    /** Stored rows depend on the algorithm. */
+    @Test
+    void digestIsXxh3() {
+        assertThat(ContentDigest.computeDigest(new byte[0])).isEqualTo(0x2D06800538D394C2L);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "\n", "\r\n", "Subject: test\r\n\r\n"})
     void bothFormatsReturnTheHeaderAndADigestDetectsAChange(String text) {
