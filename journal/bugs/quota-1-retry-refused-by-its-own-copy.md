@@ -10,6 +10,8 @@ size. `retry_is_refused_by_its_own_copy.exceeded` showed the first gap. The send
 | That row for every delivery | Chosen. It costs one write of about 30 bytes, and `RCPT` makes one seek instead of reading up to 10,000 verbs. |
 | Decide after `DATA` over LMTP | Not done. With the row it gains only if the declared size is off by over 4 KiB, and every retry to a full mailbox would transfer the email. |
 
+A key with the exact size added a row for every size that a sender used, which `rowCountLevelsOffUnderSteadyLoad` noticed. Sizes are now rounded down to 256 bytes.
+
 The history scan remains for deliveries from before feature level 4, which have no row. `DeliveryTest` had asserted the refusal above
 the quota; it now asserts that only another sender is refused.
 

@@ -269,7 +269,9 @@ public final class EmailTable {
         StoredEmail email = get(id);
         for (long start = header.length; start < email.sizeBytes(); start += DIGEST_STEP_BYTES) {
             int end = (int) Math.min(email.sizeBytes(), start + DIGEST_STEP_BYTES);
-            read(id, email, (int) start, end).asReadOnlyByteBufferList().forEach(digest::update);
+            read(id, email, (int) start, end, Verification.SKIPPED)
+                    .asReadOnlyByteBufferList()
+                    .forEach(digest::update);
         }
         return UnsafeByteOperations.unsafeWrap(digest.digest());
     }

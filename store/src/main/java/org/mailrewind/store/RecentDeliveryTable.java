@@ -18,6 +18,9 @@ public final class RecentDeliveryTable {
     /** Bounds the cost of an RCPT. */
     private static final int MAX_EXPIRED_ROW_COUNT = 10_000;
 
+    /** Sizes share a row per step of this size, so a sender's similar emails add no rows. */
+    private static final int SIZE_STEP_BYTES = 256;
+
     private final StoredMailbox mailbox;
 
     public RecentDeliveryTable(StoredMailbox mailbox) {
@@ -34,7 +37,8 @@ public final class RecentDeliveryTable {
     /** Returns false only if the duplicate window has no delivery of {@code sender} with a size in the inclusive range. */
     public boolean mayHaveDelivery(String sender, long minSizeBytes, long maxSizeBytes) {
         long expiredTimeMs = mailbox.getShard().getTimeMs() - mailbox.getShard().getDuplicateWindowMs();
-        try (Cursor cursor = mailbox.rows.scan(STATE, getKey(sender, minSizeBytes), getKey(sender, maxSizeBytes + 1))) {
+        try (Cursor cursor = mailbox.rows.scan(
+                STATE, getKey(sender, minSizeBytes), getKey(sender, maxSizeBytes + SIZE_STEP_BYTES))) {
             for (int expiredCount = 0; cursor.next(); expiredCount++) {
                 if (new Decoder(cursor.getValue()).readVarint() > expiredTimeMs
                         || expiredCount == MAX_EXPIRED_ROW_COUNT) {
@@ -53,6 +57,9 @@ public final class RecentDeliveryTable {
 
     private byte[] getKey(String sender, long sizeBytes) {
         return Keys.of(
-                mailbox.getId(), Keys.RECENT_DELIVERY, ContentDigest.computeDigest(sender.getBytes(UTF_8)), sizeBytes);
+                mailbox.getId(),
+                Keys.RECENT_DELIVERY,
+                ContentDigest.computeDigest(sender.getBytes(UTF_8)),
+                sizeBytes / SIZE_STEP_BYTES);
     }
 }

@@ -38,16 +38,16 @@ import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
-import org.mailrewind.store.Selected;
 import org.mailrewind.store.RecentDeliveryTable;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.body.PackedBody;
-import org.mailrewind.store.legacy.GuardAdoption;
 import org.mailrewind.store.body.Verification;
+import org.mailrewind.store.legacy.GuardAdoption;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
 public final class EmailCommands {

@@ -27,6 +27,7 @@ import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.RetentionSweep;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.legacy.GuardAdoption;
 
 /**
@@ -96,7 +97,8 @@ class GuardAdoptionTest {
         MailboxRequest.Builder append = Requests.append("Sent", "moved");
         append.getAppendBuilder()
                 .getContentBuilder()
-                .setData(shard.readMailbox(mailbox -> mailbox.getEmails().readWhole(source.emailId())));
+                .setData(shard.readMailbox(
+                        mailbox -> mailbox.getEmails().readWhole(source.emailId(), Verification.REQUIRED)));
         shard.write(Requests.fetch(shard.getFolder(TRASH).getId(), UidSet.of(1), ShownLevel.SHOWN_LEVEL_BODY));
         shard.write(append);
 
