@@ -21,4 +21,6 @@ next reboot. `RestoredDiskTest.nodeStartsWithoutSpaceForTheInodeRecord` failed b
 | `wrong_clocks_stamp_mail.py --scenario majority` | It passed if no email was accepted. | At least one must be. |
 | The fault campaign | It no longer ran `cluster force-recover`. | `FORCED_RECOVERY` is back. UIDVALIDITY may rise once in each run of the command. |
 
-`paused_survivor_erases_lost_mail.py` raced: the resumed leader could read a peer's higher term before the queued writes. Peers' requests are now dropped until it has logged a write.
+`paused_survivor_erases_lost_mail.py` needs the resumed leader to log a queued write before it steps down. Dropping its peers' requests was not
+enough: the set-up succeeded in 2 of 6 runs. Sending the writes after the pause failed in both runs. JRaft's own timer measures elapsed time,
+and fires within milliseconds of the resume. The script now also keeps that one thread stopped until a write is logged.
