@@ -38,6 +38,7 @@ import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
+import org.mailrewind.store.RecentDeliveryTable;
 import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
@@ -45,6 +46,7 @@ import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.body.PackedBody;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.legacy.GuardAdoption;
 
 /** The writes that bring an email: uploads, deliveries and appends. */
@@ -111,6 +113,9 @@ public final class EmailCommands {
                 .setVerdict(limitFolderCreation(command.getVerdict()))
                 .setFilterVersion(command.getFilterVersion())
                 .setRepeatOf(first == null ? 0 : emailId.value());
+        if (first == null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            new RecentDeliveryTable(mailbox).putDelivery(deliver);
+        }
         if (first != null && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
             RepeatHeader header = isStored
                     ? RepeatHeaders.encodeHeader(
@@ -230,7 +235,9 @@ public final class EmailCommands {
         MessageDigest digest = DigestUtils.getSha256Digest();
         for (int start = 0; start < email.sizeBytes(); start += EmailUploader.CHUNK_SIZE_BYTES) {
             int end = Math.min(email.sizeBytes(), start + EmailUploader.CHUNK_SIZE_BYTES);
-            digest.update(mailbox.getEmails().read(emailId, email, start, end).asReadOnlyByteBuffer());
+            digest.update(mailbox.getEmails()
+                    .read(emailId, email, start, end, Verification.SKIPPED)
+                    .asReadOnlyByteBuffer());
         }
         return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
     }
