@@ -23,7 +23,6 @@ These follow from [building no cutover below level 4](guards.md#a-commit-during-
 | Test | 0.3.0 | Now | Listed |
 | --- | --- | --- | --- |
 | `undo/earlier_cutover_duplicates_archived_message` | Archive and INBOX | Archive | Yes: rules-5 |
-| `undo/undo_after_upgrade_ignores_fallback` | Archive | INBOX | Yes: rules-4 |
 | `CheckerTest`, a live return and then a revert | INBOX | Nothing, or Junk once listed | Yes: model-6 |
 | `CheckerTest`, four cases of `\Seen` on returned mail | Depended on the cutovers since | As when the guard started | By its cause: rule 9 |
 | `CheckerTest`, a forwarded opening and then a deletion | Nothing | INBOX | No; it keeps more mail |
@@ -31,6 +30,7 @@ These follow from [building no cutover below level 4](guards.md#a-commit-during-
 | `MessageStateTest`, emptying Archive after the cutover | Nothing, as in version 2 | INBOX | The verifier was behind 0.3.0 |
 | `UndoPropertyTest` | 10,500 histories; a disabled-rule check for a superseding filter | 2,500, and 1,600 of steps; none | To run in about 90 s |
 | The same, a record's reason | Exact | Either of two, if the event precedes the family's start, or a cancelled verb changed only its folder or guard | The port has no starts |
+| The same, uploads with other bytes while history expires | | Checked by the invariants, and not compared with the port | The server forgets such a link with its `Append` |
 
 ## Independent check
 

@@ -2,8 +2,8 @@
 """After the upgrade, an undo still removes an email's only remaining message if release 0.2.0 ran two undos.
 
 Trigger: on 0.2.0, undo u1 files a misfiled email into INBOX and Archive, and u2 has an empty repair. After the upgrade
-the user deletes the INBOX copy. u3 files into INBOX alone.
-Expected: the email keeps a message, in INBOX.
+the user deletes the INBOX copy. u3, of rules version 3, files into INBOX alone.
+Expected: the Archive copy stays, as a fallback of rule 2.
 Got: u3 removes it, so the email has no message.
 Control: no u2.
 """
@@ -29,7 +29,7 @@ def check(cluster, is_control):
         session.execute_commands("SELECT INBOX", "FETCH 1 (BODY[])", "STORE 1 +FLAGS (\\Deleted)", "EXPUNGE")
     print("before the last undo:", cluster.list_subjects(ADDRESS))
     cluster.run_undo(rewind_point, filter="keep;")
-    expected, after = [("INBOX", "Contract")], cluster.list_subjects(ADDRESS)
+    expected, after = [("Archive", "Contract")], cluster.list_subjects(ADDRESS)
     return None if after == expected else f"expected {expected}, got {after}"
 
 

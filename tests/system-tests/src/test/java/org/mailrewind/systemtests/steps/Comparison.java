@@ -25,7 +25,10 @@ public record Comparison(Supplier<MailboxDriver> actual, Supplier<MailboxDriver>
         random.runner.run(random.pickUndo());
         // The removals reveal the guards.
         RandomSteps.ALL_FOLDERS.reversed().forEach(folder -> random.runner.run("delete " + folder));
-        return random.runner.getSteps();
+        // The link to a source with other bytes expires with its Append, and the model has no expiry.
+        return random.runner.getSteps().stream()
+                .map(step -> seed < 0 ? step.replace("-altered", "") : step)
+                .toList();
     }
 
     /** Returns the lowest seed whose history gives the model another result without {@code rule}, or -1. */

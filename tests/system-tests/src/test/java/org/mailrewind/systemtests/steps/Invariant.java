@@ -50,7 +50,7 @@ public enum Invariant {
                 case CANCELLATION_RESTORES_MESSAGES -> checkCancellation(random, runner);
                 case REPEATED_UNDO_CHANGES_NOTHING -> checkRepeatedUndo(random, runner);
                 case REVERT_RESTORES_MESSAGES -> checkRevert(random, runner);
-                case MOVE_BY_COPY_EQUALS_MOVE -> checkMoveIdioms(random, runner, new StepRunner(drivers.get()));
+                case MOVE_BY_COPY_EQUALS_MOVE -> checkMoveIdioms(random, runner, drivers);
             }
         } catch (AssertionError e) {
             throw new AssertionError(this + " fails for seed=" + seed + ": " + runner + "\n" + e.getMessage(), e);
@@ -213,7 +213,7 @@ public enum Invariant {
         assertThat(runner.getFolders()).isEqualTo(folders);
     }
 
-    private static void checkMoveIdioms(RandomSteps random, StepRunner runner, StepRunner copyingRunner) {
+    private static void checkMoveIdioms(RandomSteps random, StepRunner runner, Supplier<MailboxDriver> drivers) {
         List<String> folders = ALL_FOLDERS.subList(0, 5);
         runner.run("deliver " + random.pickOne(folders));
         random.repeatAction(2, 8, () -> {
@@ -234,7 +234,8 @@ public enum Invariant {
                                     "cancel",
                                     "revert"));
         });
-        copyingRunner.run(runner.toString().replace("move", "copy-move"));
+        StepRunner copyingRunner =
+                new StepRunner(drivers.get()).run(runner.toString().replace("move", "copy-move"));
         assertThat(listFolders(copyingRunner)).isEqualTo(listFolders(runner));
     }
 
