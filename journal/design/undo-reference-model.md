@@ -78,3 +78,6 @@ either release's treatment of `\Seen` and of a return's revert; it no longer mod
 
 The first comparison with the product found one wrong result, in about a tenth of the `Scenario` seeds. If one repair gave an email a new verdict and also cancelled a verb on it,
 the email could be visited twice, and the second replay started at the cancelled verb. The steps missed it because each of their undos had one part; `repair-cancel` has both.
+
+One difference remains, in 1 of 2,100 further histories of steps (`-Doracle.seed=115`). A live forwarded deletion finds an unguarded family by its bytes alone, so it misses an
+edition with other bytes, and returns a message that the port lets go. That keeps a copy too many, and is among the limits in the specification.
