@@ -67,6 +67,10 @@ final class SpamScore {
                 if (threshold > 0) {
                     ratios.add(score / threshold);
                     thresholdsByWholeScore.merge((long) score, threshold, Math::min);
+                    if (score > 0 && score == Math.rint(score)) {
+                        // SpamAssassin prints 15.96 as 16.0, beside 15 asterisks.
+                        thresholdsByWholeScore.merge((long) score - 1, threshold, Math::min);
+                    }
                 } else {
                     bareScores.add(score);
                 }

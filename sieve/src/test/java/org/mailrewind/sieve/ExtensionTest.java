@@ -75,6 +75,8 @@ class ExtensionTest {
             X-Spam-Level: ************                           | 8-80
             X-Spam-Score: 0~X-Rspamd-Score: 12.0~X-Spam-Score: 1 | 8-80
             X-Spamd-Result: default: False [16.00 / 20.00]~X-Spam-Level: **************** | 8-80
+            X-Spam-Status: No, score=16.0 required=20.0~X-Spam-Level: ***************     | 8-80
+            X-Spam-Status: No, score=16.1 required=20.0~X-Spam-Level: ***************     | 10-100
             X-Spam-Status: No, score=4 required=20~X-Spam-Score: 4~X-Rspamd-Score: 4      | 2-20
             X-Spam-Status: No, score=0 required=1000~X-Spam-Level: ************           | 8-80
             X-Spam-Status: No, score=4.9 required=5.0~X-Spam-Level: ****                  | 9-98

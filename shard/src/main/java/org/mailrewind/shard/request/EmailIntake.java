@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
@@ -181,8 +182,12 @@ final class EmailIntake {
             DuplicateTests duplicates =
                     new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
             Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
+            // A replay derives a recorded verdict's version from the feature level at its position.
+            DecodingVersion version = replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                    ? DecodingVersion.RELEASE_0_4
+                    : DecodingVersion.RELEASE_0_3;
             Function<@Nullable BodyTestResults, Verdict> runFilter = bodyTests -> FilterEvaluator.evaluateReserved(
-                    filter.getScript(),
+                    filter.getScript().withVersion(version),
                     deliver.getEnvelope(),
                     IncomingEmail.getSizeBytes(content),
                     ByteBuffer.wrap(email.getHeader()),
