@@ -11,3 +11,6 @@ It also looks beside a `Maildir` directory, because most operators name that and
 A warning with status 0 was rejected: a loop over thousands of users reads only the status.
 
 **Test.** `MaildirImportIT.importNamesTheScriptsAndAclsThatItOmits` fails with 0.3.0.
+
+**Missed at first.** With a Maildir that Dovecot itself had written, `--maildir HOME/Maildir` listed no script and exited with 0. Dovecot writes `maildirfolder`
+into the root too, which the fixture lacked, and that file disabled the search of the home directory. It now decides only for the ambiguous name `.mail`.

@@ -14,3 +14,7 @@ directory is a folder if it has a Maildir++ name, or lies inside a tree with suc
 | An ancestor named `Maildir` marks a root | `/var/maildir/ann` would become the folder `ann`. |
 
 **Tests.** `MaildirImportIT` has both cases, which fail with 0.3.0. `MaildirLayoutTest` has 13 layouts.
+
+**Missed at first.** A second tester (a model) found nested folders that still became INBOX: one named `Mail`, and any in a tree with an `INBOX` directory
+but no control files, as mbsync writes it. Ancestors now outrank the name `Mail`, and `INBOX/cur` marks a root if no control file does. A `cur` directory
+alone does not: a stray one above the users' Maildirs would turn each INBOX into a folder. A byte order mark also hid a control file's first line.

@@ -158,6 +158,7 @@ final class MaildirFormat {
         return Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
                 ? List.of()
                 : new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                        .replaceFirst("^\uFEFF", "")
                         .lines()
                         .toList();
     }

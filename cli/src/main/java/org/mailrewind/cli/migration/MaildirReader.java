@@ -165,6 +165,10 @@ public final class MaildirReader {
         if (isExport || mayBeEmptyExport) {
             folders.replaceAll(SourceFolder::markAsExport);
         }
+        if (!tree.isWholeMailbox() && subscriptions != null && folders.stream().anyMatch(MovedMessages::hasStaleFile)) {
+            List<SourceFolder> allFolders = listFolders(tree.root());
+            folders.replaceAll(folder -> MovedMessages.omitSupersededFiles(folder, allFolders));
+        }
         return folders;
     }
 

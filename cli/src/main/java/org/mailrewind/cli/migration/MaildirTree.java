@@ -55,17 +55,25 @@ record MaildirTree(Path root, Path top, List<Path> directories, List<Path> broke
 
     /** Returns the root of the Maildir of which {@code directory} is a folder, or null if it is a root itself. */
     private static @Nullable Path findEnclosingRoot(Path directory, int folderCount) {
-        if (hasRootFile(directory) || hasConventionalName(directory)) {
+        // Unlike the other conventional names, Mail is also a common name for a nested folder.
+        if (hasRootFile(directory)
+                || (hasConventionalName(directory) && !getFileName(directory).equalsIgnoreCase("mail"))) {
             return null;
         }
         // A Maildir++ folder has its whole name in its directory's, and no folder inside.
         if (getFileName(directory).startsWith(".")) {
             return folderCount == 1 && isFolderDirectory(directory) ? directory.getParent() : null;
         }
-        return Stream.iterate(directory, Objects::nonNull, Path::getParent)
+        List<Path> ancestors =
+                Stream.iterate(directory, Objects::nonNull, Path::getParent).toList();
+        // A subfolder can be named INBOX too, so control files decide first.
+        return ancestors.stream()
                 .filter(ancestor -> Files.isRegularFile(ancestor.resolve(MaildirFormat.UID_VALIDITY_FILE))
                         || (hasRootFile(ancestor) && isFolderDirectory(ancestor)))
                 .findFirst()
+                .or(() -> ancestors.stream()
+                        .filter(ancestor -> Files.isDirectory(ancestor.resolve(FolderNames.INBOX + "/cur")))
+                        .findFirst())
                 .orElse(null);
     }
 
@@ -137,8 +145,13 @@ record MaildirTree(Path root, Path top, List<Path> directories, List<Path> broke
     /** Returns whether {@code directory} is named like a home directory's Maildir, and nothing marks it as a folder. */
     static boolean hasConventionalName(Path directory) {
         Path parent = directory.toAbsolutePath().getParent();
-        return getFileName(directory).matches("(?i)\\.?mail(dir)?")
-                && Files.notExists(directory.resolve("maildirfolder"))
+        String name = getFileName(directory);
+        // Dovecot writes maildirfolder into a root too, so it decides only between the root .mail and the folder Mail.
+        boolean isMarkedFolder = name.equalsIgnoreCase(".mail")
+                && Files.exists(directory.resolve("maildirfolder"))
+                && !hasRootFile(directory);
+        return name.matches("(?i)\\.?mail(dir)?")
+                && !isMarkedFolder
                 && !(parent != null && hasRootFile(parent) && isFolderDirectory(parent));
     }
 

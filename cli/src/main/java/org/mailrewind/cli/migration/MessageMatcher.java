@@ -76,6 +76,11 @@ final class MessageMatcher {
         return new Matches(existing, findPairedCopies(exact, existing.keySet()), superseded);
     }
 
+    /** Returns the outdated files whose email another file of {@code folders} represents. */
+    static Set<Message> findSupersededInSource(List<SourceFolder> folders) {
+        return findSuperseded(readSources(folders, Set.of()), Map.of());
+    }
+
     private static Object getMoveCriterion(Item item) {
         return item.emailId().isEmpty() ? item.emailId() : item.dateSeconds();
     }

@@ -39,6 +39,10 @@ public record SourceFolder(
         return new SourceFolder(newName, kind, 0, 0, subscribed, messages, warnings, isExport);
     }
 
+    SourceFolder withMessages(List<Message> newMessages, List<String> newWarnings) {
+        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, newMessages, newWarnings, isExport);
+    }
+
     SourceFolder markAsExport() {
         return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, true);
     }

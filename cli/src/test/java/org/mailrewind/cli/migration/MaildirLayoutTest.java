@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,15 @@ class MaildirLayoutTest {
             .old/cur/a .old/.Sent/cur/b                     | .old          | ''  | INBOX Sent
             .Work.2020/cur/a                                | .Work.2020    | ''  | Work/2020
             cur/a subscriptions .Mail/cur/b                 | .Mail/.       | ''  | Mail
+            cur/a subscriptions Work/Mail/cur/b             | Work/Mail     | ''  | Work/Mail
+            INBOX/cur/a dovecot-uidvalidity Mail/cur/b      | Mail          | ''  | Mail
+            INBOX/cur/a Work/cur/b                          | Work          | ''  | Work
+            INBOX/cur/a Work/cur/b                          | INBOX         | ''  | INBOX
+            cur/a subscriptions Old/INBOX/cur/b             | Old           | ''  | Old/INBOX
+            INBOX/cur/a Maildir/cur/b                       | Maildir       | ''  | INBOX
+            .maildir/cur/a .maildir/maildirfolder           | .maildir      | ''  | INBOX
+            mail/cur/a mail/maildirfolder                   | .             | ''  | INBOX
+            .Mail/cur/a .Mail/maildirfolder                 | .Mail         | ''  | Mail
             cur/a subscriptions A/B/cur/b A/B/C/cur/c       | A/B           | ''  | A/B A/B/C
             cur/a subscriptions A/B/cur/b A/B/C/cur/c       | A/B           | Old | Old Old/C
             cur/a .Sent/cur/b .INBOX.Sent/cur/c             | .             | Old | Old Old/INBOX/Sent Old/Sent
@@ -42,6 +52,18 @@ class MaildirLayoutTest {
                 : MaildirReader.readFolders(directory.resolve(start), destination);
 
         assertThat(folders).extracting(SourceFolder::name).containsExactly(expectedNames.split(" ", -1));
+    }
+
+    @Test
+    void controlFilesMayHaveAByteOrderMarkAndCrlf() throws IOException {
+        createFile("cur/first:2,a");
+        Files.writeString(directory.resolve("subscriptions"), "\uFEFFINBOX\r\n");
+        Files.writeString(directory.resolve("dovecot-keywords"), "\uFEFF0 Paid\r\n");
+
+        assertThat(MaildirReader.readFolders(directory)).singleElement().satisfies(inbox -> {
+            assertThat(inbox.subscribed()).isTrue();
+            assertThat(inbox.messages().getFirst().flags()).containsExactly("Paid");
+        });
     }
 
     /** The names have the times 1,500,000,000 and 1,600,000,000. */

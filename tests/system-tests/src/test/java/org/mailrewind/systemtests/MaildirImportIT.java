@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
 
 /** Imports Maildirs of several layouts through the command line. */
 class MaildirImportIT {
@@ -48,6 +49,32 @@ class MaildirImportIT {
     }
 
     @Test
+    void oneFolderOfARepeatedExportOmitsTheMailThatMovedToAnother() throws Exception {
+        writeEmail("source/.Invoices/cur/1", "moved");
+        writeEmail("source/.Invoices/cur/2", "deleted");
+        writeEmail("source/.Invoices/cur/3", "copied");
+        String original = importMaildir(directory.resolve("source"));
+        exportMailbox(original);
+        try (Transcript imap = CLUSTER.openImap(original)) {
+            for (String command : List.of(
+                    "SELECT Invoices",
+                    "UID MOVE 1 Archive",
+                    "UID COPY 3 Archive",
+                    "UID STORE 2 +FLAGS (\\Deleted)",
+                    "EXPUNGE")) {
+                imap.runImap(command);
+            }
+        }
+        Path backup = exportMailbox(original);
+
+        String address = importMaildir(backup.resolve(".Invoices"));
+        CLUSTER.run("mailbox", "import", address, "--maildir", backup.toString());
+
+        assertThat(listSubjects(address, "Invoices")).containsExactly("copied", "deleted");
+        assertThat(listSubjects(address, "Archive")).containsExactly("moved", "copied");
+    }
+
+    @Test
     void copiedMaildirHasTheOrderAndDatesOfItsFileNames() throws Exception {
         writeEmail("cur/1600000000.M10P1.host:2,", "third");
         writeEmail("cur/1600000000.M9P1.host:2,", "second");
@@ -68,6 +95,8 @@ class MaildirImportIT {
         writeEmail("Maildir/.Team/cur/2", "minutes");
         writeFile("Maildir/.Team/dovecot-acl", "user=bob lrs\n");
         writeFile("Maildir/dovecot-acl", "");
+        // Dovecot writes this marker into the root too.
+        writeFile("Maildir/maildirfolder", "");
         Files.createSymbolicLink(
                 directory.resolve(".dovecot.sieve"), writeFile("sieve/away.sieve", "redirect \"ann@example.org\";"));
         String address = CLUSTER.takeUnusedMailbox();
