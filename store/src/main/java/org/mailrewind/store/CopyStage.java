@@ -25,7 +25,7 @@ public final class CopyStage {
 
     private static final long RESERVED_MODSEQ_COUNT = 1 << 24;
 
-    /** @param uid the UID, live or retired, by which the client names {@code message} */
+    /** A message to copy, with the UID, live or retired, by which the client names it. */
     public record Source(StoredMessage message, long uid, NamedMessage named) {}
 
     final CopyRows rows;
