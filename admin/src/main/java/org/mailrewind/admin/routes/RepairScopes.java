@@ -17,7 +17,8 @@ final class RepairScopes {
 
     /** Refuses a cancellation or a revert that can change no mailbox of {@code scope}. The coordinator refuses unknown ids. */
     static void checkOverlap(Backend backend, Repair repair, UndoScope scope) throws InterruptedException {
-        if (scope.equals(UndoScope.getDefaultInstance())) {
+        // Operators try a repair of verdicts on a few mailboxes first, together with its other parts.
+        if (scope.equals(UndoScope.getDefaultInstance()) || repair.hasFilterSource() || repair.hasRescan()) {
             return;
         }
         CoordinatorState operations = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
