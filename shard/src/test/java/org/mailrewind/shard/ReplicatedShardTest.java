@@ -239,7 +239,7 @@ class ReplicatedShardTest {
             waitUntil(() -> getGroup(survivor, 0).getStateIndex() >= stateIndex);
         }
         nodes.stream().skip(1).forEach(node -> node.host().stopReplica(0));
-        waitUntil(() -> !getGroup(survivor, 0).isLeader());
+        waitUntil(() -> getGroup(survivor, 0).getLeader().isEmpty());
         getGroup(survivor, 0).forceRecover().join();
         waitUntil(() ->
                 RaftGroup.getRecoveryEpoch(getGroup(survivor, 0).getStatus().lastLogTerm()) > 0);

@@ -102,6 +102,7 @@ class UndoRetentionIT {
             browser.openConsole(CLUSTER, "storage1");
             browser.signIn(CLUSTER, "admin.token");
             browser.replaceValue("to", point, Keys.ENTER);
+            browser.replaceValue("cancelClients", "192.0.2.7");
             browser.clickElement("button", "Replay and preview");
             browser.waitForText("[role='alert']", "has been reclaimed; the oldest possible rewind point is");
             assertThat(browser.getValue("to")).isEqualTo(point);
