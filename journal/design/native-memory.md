@@ -16,7 +16,7 @@ glibc returns only the top of an arena to the kernel.
 | `MALLOC_ARENA_MAX=2` | Not measured. Replay allocates from every core, which would then share two locks. |
 | jemalloc | Not measured. It would be a further package for operators to install. |
 
-[Reliability](../../docs/reference/reliability.md#soak-test) has the soak figures with the trim, and [resource-bounds.md](resource-bounds.md) the other causes of growth.
+[Reliability](../../docs/design/testing.md#soak-test) has the soak figures with the trim, and [resource-bounds.md](resource-bounds.md) the other causes of growth.
 
 ## Also found
 

@@ -5,7 +5,7 @@
 In the soak test with 24 shards, disk use rose from 1.3 to 6.9 GiB within the hour, and the resident set and the heap kept
 rising too. With 6 shards they levelled off. Every threshold was per shard, so both the bound and the time to reach it
 grew with the shard count. The runs below are single ones on a 32-core machine at a load average of 50 to 170; sizes
-are those of one storage node. [Reliability](../../docs/reference/reliability.md#soak-test) has the final hour.
+are those of one storage node. [Reliability](../../docs/design/testing.md#soak-test) has the final hour.
 
 ## Causes and changes
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A rescan moves the mail of the site's own authenticated users to Junk. Needs root, Postfix and rspamd.
 
-Trigger: Postfix and rspamd are set up as docs/guide/operations.md says. A user logs in from a home address and writes to a
+Trigger: Postfix and rspamd are set up as docs/design/scan-records.md says. A user logs in from a home address and writes to a
 colleague; rspamd scores it 0. The operator runs `undo run --rescan`, with rspamd's configuration unchanged.
 The control sets Postfix's `smtpd_sasl_authenticated_header`, which is off by default and which the manual omits.
 Expected (FIL-5, FIL-7): the scanner gets the original client's data, or the delivery keeps its fields; it stays in INBOX.

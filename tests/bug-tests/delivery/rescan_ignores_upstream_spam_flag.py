@@ -4,7 +4,7 @@
 Trigger: a forwarding provider has marked an email with `X-Spam-Flag: YES`, for which rspamd's packaged rule SPAM_FLAG
 gives 5 points, so it is in Junk. The operator runs `undo run --rescan`, with rspamd's configuration unchanged.
 The control earns the 5 points by its subject.
-Expected (docs/guide/operations.md: "as the milter saw it"; RUL-3): the same score, and the email stays in Junk.
+Expected (docs/design/scan-records.md: "as the milter saw it"; RUL-3): the same score, and the email stays in Junk.
 Got: the rescan removes the sender's field along with the scanner's own, and the email moves to INBOX.
 """
 

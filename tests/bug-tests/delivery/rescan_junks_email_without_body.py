@@ -4,7 +4,7 @@
 Trigger: a monitoring program sends an alert whose text is its subject, with no body and so no blank line (RFC 5322 3.5).
 The milter protocol ends the header for rspamd, which scores it below the threshold. The operator runs
 `undo run --rescan`, with rspamd's configuration unchanged. The control sends the blank line.
-Expected (FIL-7, docs/guide/operations.md: "as the milter saw it"): the same score, and the email stays in INBOX.
+Expected (FIL-7, docs/design/scan-records.md: "as the milter saw it"): the same score, and the email stays in INBOX.
 Got: the rescan posts the header without its end, rspamd adds BROKEN_HEADERS (8 points), and the email moves to Junk.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: a device sends `MAIL FROM:<backup>`, without a domain. rspamd gives the email 1.3 points, and Postfix
 then appends its own domain to the sender. The rescan posts that rewritten sender. The control sends a whole address.
-Expected (FIL-7, docs/guide/operations.md: "as the milter saw it"): the same score, or the email keeps its fields because its
+Expected (FIL-7, docs/design/scan-records.md: "as the milter saw it"): the same score, or the email keeps its fields because its
 first input cannot be rebuilt. It stays in INBOX.
 Got: the score rises to 3.1, above the filter's limit of 3, and the email moves to Junk.
 """

@@ -3,7 +3,7 @@
 
 Trigger: the filter tests X-Spam-Level, which a gateway adds without X-Spam-Status; rspamd is not configured to add either.
 In the control, the gateway also adds X-Spam-Status.
-Expected (docs/guide/operations.md: "An upstream scanner's X-Spam-* fields stay"; RUL-3): the email stays in Junk.
+Expected (docs/design/scan-records.md: "An upstream scanner's X-Spam-* fields stay"; RUL-3): the email stays in Junk.
 Got: it moves to INBOX.
 """
 

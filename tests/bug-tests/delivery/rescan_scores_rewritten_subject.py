@@ -4,7 +4,7 @@
 Needs root, Postfix, rspamd and openssl.
 Trigger: rspamd's action is `rewrite subject`, and a wrong score puts a DKIM-signed email into Junk. The operator corrects
 the score and runs `undo run --rescan`. The control's action is `add header`.
-Expected (docs/guide/operations.md: "as the milter saw it"; RUL-3): the email scores as a new copy would, and returns to INBOX.
+Expected (docs/design/scan-records.md: "as the milter saw it"; RUL-3): the email scores as a new copy would, and returns to INBOX.
 Got: "*** SPAM ***" breaks the signature, R_DKIM_REJECT and DMARC_POLICY_REJECT fire, and it stays in Junk.
 """
 

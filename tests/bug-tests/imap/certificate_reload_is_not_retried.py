@@ -3,7 +3,7 @@
 
 Trigger: a renewal writes the certificate and the key, and then corrects the key's permissions, as a deploy hook does
 with chown or chmod. One client connects between the two steps. The control has no connection between them.
-Expected (ACC-5, docs/guide/operations.md): the next handshake after the correction presents the new certificate.
+Expected (ACC-5, docs/guide/install.md): the next handshake after the correction presents the new certificate.
 Got: the front-end presents the old certificate until a file's modification time changes again.
 """
 

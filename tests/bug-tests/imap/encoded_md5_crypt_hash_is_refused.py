@@ -2,7 +2,7 @@
 """`mailbox create` rejects a passwd file with the output of `doveadm pw -s MD5.B64` or `-s MD5.HEX`.
 
 Trigger: an MD5-crypt hash under the scheme MD5 with an encoding suffix.
-Expected (docs/guide/operations.md): "Every scheme takes the encoding suffixes".
+Expected (docs/reference/passwords.md): "Every scheme takes the encoding suffixes".
 Got: "the password is not a valid MD5.B64 hash".
 Control: the same values under the scheme MD5-CRYPT.
 """

@@ -2,7 +2,7 @@
 """Each spelling of a login's sigmas has its own limit of wrong passwords.
 
 Trigger: one client sends 10 wrong passwords under each of the 8 spellings of a login with three sigmas. The control keeps one spelling.
-Expected (docs/guide/operations.md): after 10 failures for one login, the client gets one attempt every 2 seconds.
+Expected (docs/reference/passwords.md): after 10 failures for one login, the client gets one attempt every 2 seconds.
 Got: all 80 passwords are checked at once.
 """
 

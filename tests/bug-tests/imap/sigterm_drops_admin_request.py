@@ -2,7 +2,7 @@
 """SIGTERM on a storage node drops a running request of the admin API (wire-8).
 
 Trigger: the node gets SIGTERM while it hashes the passwords of a POST /mailboxes. The control stops another storage node.
-Expected: the request is answered, and all its mailboxes exist (docs/guide/operations.md: "clients see no error").
+Expected: the request is answered, and all its mailboxes exist (docs/guide/scaling.md: "clients see no error").
 Got: the connection closes without a response.
 """
 

@@ -2,7 +2,7 @@
 """`cluster add-node --zone` is acknowledged and then reverted if the node is one of `cluster.storage_nodes`.
 
 Trigger: the initial node storage1 of rack1 is retired, moves to rack2 and is added again with `--zone rack2` and the unchanged
-`cluster` section, as docs/guide/operations.md says. Then storage4 of rack1 is drained. With --control, a new node is added instead.
+`cluster` section, as docs/guide/scaling.md says. Then storage4 of rack1 is drained. With --control, a new node is added instead.
 Expected (REP-12, MON-2): the node is in rack2, and `cluster status` warns that rack2 holds two replicas of each group.
 Got: its heartbeat restores rack1. Status has no warning, although the loss of rack2 stops every shard.
 """

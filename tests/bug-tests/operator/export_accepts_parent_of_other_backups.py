@@ -2,7 +2,7 @@
 """An export accepts the parent directory of other mailboxes' backups, and its restore includes their mail.
 
 Trigger: one mailbox is exported into backup/ann, and another into backup. With --control, the second goes into backup/bob.
-Expected (docs/guide/operations.md, "Backups"): a refusal, as for the parent of another server's Maildirs.
+Expected (docs/guide/backup.md, "Backups"): a refusal, as for the parent of another server's Maildirs.
 Got: the export and its import exit with 0, and the second user gets the first user's mail in a folder `ann`.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: storage3 of a 0.1.0 cluster stops, and the others reach feature level 3 without it. The cluster then has no
 installation id. Two mailboxes are exported into one directory. With --control, storage3 is upgraded too.
-Expected (MIG-5, docs/guide/operations.md): the second export is refused.
+Expected (MIG-5, docs/guide/backup.md): the second export is refused.
 Got: it exits with 0, and a restore of the first mailbox gives that user the second user's mail.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: a mailbox is exported and deleted. After the retention window, its address is created for another user, and the
 scheduled export writes to the same directory. With --control, the other user has another address.
-Expected (docs/guide/operations.md, "Backups"): the export of another mailbox is refused.
+Expected (docs/guide/backup.md, "Backups"): the export of another mailbox is refused.
 Got: it exits with 0, and a restore gives the new user the previous user's mail.
 """
 

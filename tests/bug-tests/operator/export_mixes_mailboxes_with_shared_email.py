@@ -3,7 +3,7 @@
 
 Trigger: two mailboxes on different shards get the same imported welcome email, and then their own mail. Release 0.1.0
 exports the first. After the upgrade, the second is exported into that directory. With --control, there is no welcome email.
-Expected (docs/guide/operations.md, "Backups"): a refusal, because the UID lists differ.
+Expected (docs/guide/backup.md, "Backups"): a refusal, because the UID lists differ.
 Got: it exits with 0, and a restore of the first mailbox gives that user the second user's mail.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: release 0.1.0 exports a mailbox, the user deletes a folder, and an import restores it. The cluster is upgraded, and the
 scheduled export runs again. Release 0.2.0 behaves alike. With --control, the folder is not restored.
-Expected (MIG-5; docs/guide/operations.md, "Backups"): a repeated export of the same mailbox updates its directory.
+Expected (MIG-5; docs/guide/backup.md, "Backups"): a repeated export of the same mailbox updates its directory.
 Got: every run exits with 1, because the restored messages have their old UIDs but new email ids.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A Maildir import exits with 0 but omits an email that its user moves on the old server meanwhile. Needs Linux.
 
-Trigger: clients still use the old server, as docs/guide/operations.md allows until the import has ended. One moves an email
+Trigger: clients still use the old server, as docs/guide/migration.md allows until the import has ended. One moves an email
 from Archive to INBOX after the import has listed INBOX and before it lists Archive; inotify times the move.
 With --control, the move precedes the import.
 Expected (MIG-6): the email is imported, or listed with exit status 1, as one that moves after the listing is.

@@ -3,7 +3,7 @@
 
 Trigger: an mbox holds an email whose separator has an unknown time zone, an email above the quota, and a small one.
 The operator imports it, raises the quota as the error advises, and imports again. With --control, there is no quota.
-Expected (MIG-6, docs/guide/operations.md): the import lists what the destination cannot hold and the changed date, continues
+Expected (MIG-6, docs/guide/migration.md): the import lists what the destination cannot hold and the changed date, continues
 with the third email, and exits with 1.
 Got: the first run prints only the quota error and omits the third email. The second exits with 0 and no warning.
 """

@@ -3,7 +3,7 @@
 
 Trigger: an export into a home directory that contains a Maildir is refused. That home directory is then imported. With --control,
 there is no export.
-Expected (MIG-1, docs/guide/operations.md): the refusal changes nothing, and the import keeps the folders.
+Expected (MIG-1, docs/guide/backup.md): the refusal changes nothing, and the import keeps the folders.
 Got: the import exits with 0. INBOX stays empty, and the mail is in `Maildir` and `Maildir/Sent`.
 """
 

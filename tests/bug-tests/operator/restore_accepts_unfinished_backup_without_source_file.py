@@ -3,7 +3,7 @@
 
 Trigger: the first export of release 0.1.0 is killed. In the scenario `copy`, a tar archive of a finished export of this release
 is truncated. With --control, the export or archive is complete.
-Expected (MIG-6, docs/guide/operations.md): the import lists a first export that has not finished, or missing files, and exits with 1.
+Expected (MIG-6, docs/guide/backup.md): the import lists a first export that has not finished, or missing files, and exits with 1.
 Got: it restores a part of the mail, and exits with 0 without a warning.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: the first export of a mailbox is killed once it has written some of INBOX. The directory is imported into an empty mailbox.
 With --control, the export finishes.
-Expected (MIG-6; docs/guide/operations.md): the import lists that the backup is incomplete, and exits with 1.
+Expected (MIG-6; docs/guide/backup.md): the import lists that the backup is incomplete, and exits with 1.
 Got: it exits with 0, although most of INBOX and all of Archive are missing.
 """
 

@@ -3,7 +3,7 @@
 
 Trigger: one copy of a backup lacks the file that `mailrewind-deleted` names. Another has a folder's `dovecot-uidlist`, but
 not its `cur`, `new` and `tmp`, as after an interrupted copy. With --control, the file is truncated and `new` stays.
-Expected (MIG-6, docs/guide/operations.md): the import lists "an exported file that is missing", and exits with 1.
+Expected (MIG-6, docs/guide/backup.md): the import lists "an exported file that is missing", and exits with 1.
 Got: exit status 0 without a warning, and the mailbox lacks the email.
 """
 

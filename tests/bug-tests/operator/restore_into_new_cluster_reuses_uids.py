@@ -3,7 +3,7 @@
 
 Trigger: INBOX is exported and then gets two emails, which a client caches. The cluster is lost and created again, the backup is
 imported, and two new emails arrive. With --control, the export follows the last delivery.
-Expected (IMP-3; docs/guide/operations.md, "UIDs"): INBOX gets a new UIDVALIDITY, or its new mail gets UIDs that were never used.
+Expected (IMP-3; docs/guide/backup.md, "UIDs"): INBOX gets a new UIDVALIDITY, or its new mail gets UIDs that were never used.
 Got: the import has no warning, and UIDs 2 and 3 name other emails. A client that has cached them never downloads the new mail.
 """
 

@@ -4,7 +4,7 @@
 Trigger: release 0.2.0 exports the folder Work with UID 1. Work gets UID 2 and is renamed to Old, and 0.2.0 exports into the
 same directory again. After the upgrade the backup is imported, and Work gets a new email. With --control, there is no
 second export.
-Expected (IMP-3; docs/guide/operations.md, "UIDs"): Work gets a new UIDVALIDITY, because Old has its previous one.
+Expected (IMP-3; docs/guide/backup.md, "UIDs"): Work gets a new UIDVALIDITY, because Old has its previous one.
 Got: Work has its previous UIDVALIDITY, and UID 2 names another email.
 """
 

@@ -4,7 +4,7 @@
 Trigger: 0.2.0 exports after each step. The user flags `invoice` and moves it from INBOX to Taxes, and renames Work,
 which holds `plan`, to Job. Then the user deletes both emails. After the upgrade, the operator exports once more, as
 CHANGELOG.md says, and imports. With --control, the upgrade precedes the first export.
-Expected (MIG-4, docs/guide/operations.md): each email returns once, from its newest file: to Taxes with its flag, and to Job.
+Expected (MIG-4, docs/guide/backup.md): each email returns once, from its newest file: to Taxes with its flag, and to Job.
 Got: exit status 0; `invoice` returns to INBOX without its flag, and `plan` to Work, which is created again.
 """
 

@@ -2,7 +2,7 @@
 """A message whose keywords are within IMAP's limits cannot be restored, because they exceed the admin API's request line.
 
 Trigger: a message has 256 keywords of 255 bytes. With --control, they have 25 bytes.
-Expected (MIG-5, docs/guide/operations.md): an import of the export restores all.
+Expected (MIG-5, docs/guide/backup.md): an import of the export restores all.
 Got: the import lists the message as failed on every run: `the request is not valid HTTP, or its head is too long`.
 """
 

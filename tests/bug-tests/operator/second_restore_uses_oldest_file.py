@@ -4,7 +4,7 @@
 Trigger: an email is deleted from INBOX and restored from a repeated export. The user flags it, moves it to Taxes, and
 later deletes that folder. An export into the same directory follows each step, and then an import.
 With --control, the first deletion and restore are left out.
-Expected: the email returns to Taxes with its flag; docs/guide/operations.md restores no file that a newer file supersedes.
+Expected: the email returns to Taxes with its flag; docs/guide/backup.md restores no file that a newer file supersedes.
 Got: exit status 0; the email returns to INBOX without the flag, and Taxes does not return.
 """
 

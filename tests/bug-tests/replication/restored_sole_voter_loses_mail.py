@@ -2,7 +2,7 @@
 """Restoring ONE node from a backup that predates the cluster's growth loses acknowledged mail (REP-5, REP-3, P1, P2).
 
 Trigger:  a cluster is created with one storage node, whose data directory is backed up. It grows to three nodes as
-          docs/guide/operations.md describes, and receives mail. storage1 is stopped, restored from the backup and started.
+          docs/guide/scaling.md describes, and receives mail. storage1 is stopped, restored from the backup and started.
           The disks of storage2 and storage3 are intact. With --scenario cold-start (default), all nodes were stopped and
           storage1 starts first. With --scenario online, the other two keep running. With --control, the backup is
           taken after the growth.

@@ -37,7 +37,7 @@ class DistributionIT {
                 "monitoring/alerts.yaml",
                 "completion/mailrewind",
                 "rspamd/mailrewind.lua",
-                "docs/guide/operations.md")) {
+                "docs/guide/install.md")) {
             assertThat(root.resolve(file)).isNotEmptyFile();
         }
         String launcher = Files.createSymbolicLink(directory.resolve("mailrewind"), root.resolve("bin/mailrewind"))
