@@ -1,6 +1,6 @@
 # Java tests whose expected results changed with rules version 4
 
-No change takes an email's last message from a test; some lose a second copy. "Listed" means that the
+Only model-6 takes an email's last message from a test; some others lose a second copy. "Listed" means that the
 table of results that differ from 0.3.0 had the row before the rules were implemented.
 
 | Test | 0.3.0 | Now | Listed |
