@@ -85,7 +85,6 @@ public final class FamilyTimeline {
         if (!isCancelled && !verb.operands().isEmpty() && Verbs.isDeletion(action)) {
             MissingMessages.reinstateReliedMessage(family, verb, before, after, hadKeptMessage, context);
         }
-        Guards.dropUnstorableGuard(family);
         limits = limits.computeNext(family, after, context);
     }
 
