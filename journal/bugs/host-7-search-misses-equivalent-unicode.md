@@ -14,3 +14,7 @@ Microseconds of thread CPU time to scan 20,000 characters, in alternating runs o
 | Cyrillic | 121, 120, 120 | 53, 62, 50 |
 
 U+FDFA decomposes into 18 characters, so a 1 MiB search text could take 36 MiB where 8 are reserved. The growth of a search text is therefore limited.
+
+The first fix missed one letter: a precomposed `İstanbul` and a decomposed one did not find each other, while seven words of other languages did.
+U+0130 folds to `i` before it is decomposed, which drops its dot. Decomposing first was rejected, because `istanbul` would then miss `İstanbul`, which
+0.3.0 found. U+0307 is therefore omitted after an `i`, in the search text and in the mail.

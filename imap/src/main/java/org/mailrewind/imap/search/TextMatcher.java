@@ -123,6 +123,8 @@ final class TextMatcher {
         /** The last character, if that was a high surrogate, or else zero. */
         private char highSurrogate;
 
+        private char lastMappedChar;
+
         boolean hasMatched() {
             return matchedLength == pattern.length;
         }
@@ -151,6 +153,7 @@ final class TextMatcher {
                 length = advance(length, UnicodeCasemap.mapAscii(chars[index]));
             }
             matchedLength = length;
+            lastMappedChar = UnicodeCasemap.mapAscii(chars[index - 1]);
             highSurrogate = 0;
             return index;
         }
@@ -175,8 +178,9 @@ final class TextMatcher {
         }
 
         private void scanMapped(char next) {
-            if (!hasMatched()) {
+            if (!hasMatched() && !UnicodeCasemap.isRedundantDot(lastMappedChar, next)) {
                 matchedLength = advance(matchedLength, next);
+                lastMappedChar = next;
             }
         }
     }

@@ -18,11 +18,17 @@ final class UnicodeCasemap {
     private static final @Nullable String[] MAPPINGS = new String[MAPPED_CODE_POINT_COUNT];
 
     private static final int MAX_GROWTH_CHARS = 64;
+    private static final int COMBINING_DOT_ABOVE = 0x0307;
 
     private UnicodeCasemap() {}
 
     static char mapAscii(char c) {
         return c >= 'A' && c <= 'Z' ? (char) (c + ('a' - 'A')) : c;
+    }
+
+    /** Returns whether the mapped character {@code next} is omitted, so that the decomposition of U+0130 maps to "i" as U+0130 does. */
+    static boolean isRedundantDot(char previous, int next) {
+        return next == COMBINING_DOT_ABOVE && previous == 'i';
     }
 
     /** Returns the empty string if {@code codePoint} maps to itself. */
@@ -55,6 +61,9 @@ final class UnicodeCasemap {
         int maxLength = text.getBytes(UTF_8).length + MAX_GROWTH_CHARS;
         StringBuilder mapped = new StringBuilder(text.length());
         text.codePoints().forEach(codePoint -> {
+            if (!mapped.isEmpty() && isRedundantDot(mapped.charAt(mapped.length() - 1), codePoint)) {
+                return;
+            }
             String mapping = getMapping(codePoint);
             if (mapping.isEmpty()) {
                 mapped.appendCodePoint(codePoint);

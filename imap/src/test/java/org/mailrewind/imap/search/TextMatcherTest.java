@@ -21,6 +21,8 @@ class TextMatcherTest {
     @ParameterizedTest
     @CsvSource({
         "café, CAFE\u0301",
+        "\u0130stanbul, I\u0307stanbul",
+        "istanbul, \u0130stanbul",
         "abc, ＡＢＣ",
         "ガ, ｶﾞ",
         "한, \u1112\u1161\u11ab",
