@@ -10,7 +10,7 @@ Got: BYE, with all pages but the last copied. The client's retry duplicates thos
 import sys
 
 sys.dont_write_bytecode = True
-from harness import Cluster, ImapClient, build_email, run_script, wait_for_copy_pages
+from harness import Cluster, ImapClient, SetupError, build_email, run_script, wait_for_copy_pages
 
 ADDRESS = "user@example.com"
 DOUBLING_COUNT = 17
@@ -41,6 +41,8 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
     reply = session.read_reply(tag)
     copy_count = count_messages(other_session, "Archive")
     print(f"COPY 1:* Archive -> {reply.status} {reply.text[:60]} {reply.untagged[-1:]}; Archive has {copy_count} messages")
+    if not control and copy_count == MESSAGE_COUNT:
+        raise SetupError("the COPY completed before the EXPUNGE")
     if (reply.status == "OK" and copy_count >= MESSAGE_COUNT - 1) or (reply.status == "NO" and copy_count == 0):
         return None
     session = cluster.open_session(ADDRESS)
