@@ -56,7 +56,9 @@ final class NoticePreview {
                                         ? 1
                                         : 0)
                         .build();
-        NoticeSettings settings = NoticeCommands.getSettings(state, undo);
+        // The wording depends on the feature level, and the queried state has no topology.
+        NoticeSettings settings = NoticeCommands.getSettings(
+                state.toBuilder().setTopology(backend.getTopology()).build(), undo);
         NoticeWording domainWording = settings.getDomainsList().stream()
                 .filter(entry -> entry.getSpellingsList().contains(recipient.getDomain()))
                 .findFirst()
