@@ -55,5 +55,43 @@ All are in `RuleDetailsTest`, except the first. The names are those of 0.3.0.
 | `RepeatReplayTest.repeatedReplayAdoptsThePresentRules`, at level 2 | One wrong change | None | Versions 1 to 3 left replay. |
 
 `ReplayPropertyTest` compared each undo with `FullReplay`, which ran the old rules over a whole mailbox. It now compares
-with a verification from position 0. It no longer checks reasons, the survival of shown messages, undos of earlier
-versions, or that disabling a rule is detected: `UndoPropertyTest` and `tests/undo-model` check the rules themselves.
+with a verification from position 0. A tester (a model) that wrote none of the rules compared its checks with those of 0.3.0:
+
+| Lost check | `UndoPropertyTest` | Restored in the unmerged `cutover-oracle.patch` |
+| --- | --- | --- |
+| A shown message keeps its ids | Requires only some message with its bytes, and equality with the port | Yes, per message |
+| `filter` or `verb-cancelled` | Accepts either if a cutover follows the cancelled verb | Yes. Either is accepted only if an earlier repair also cancels that verb, or it changed the message without naming or creating it. |
+| The reasons of rules 4, 5, 9, 10 and 12 | Exact, unless the event may precede the family's start | No. That exception stays unchecked, because it needs a second implementation of rule 3. |
+| The discard marks | Not in its cutover checks | Yes, from the verdicts in force |
+| The compensation mark; a disabled rule is detected | Yes | Not needed |
+| Undos of rules versions 1 and 2 | | No: those left replay. |
+
+The restored checks detect two mutations within 1,000 histories: a reason that ignores cancelled verbs, and a `Fetch` that never reinstates.
+**One of 37,502 histories still fails**, and is unresolved: seed 16657 with `ConfirmSeen` lacks the shown message 29.0.
+Their first version failed for seeds 3597 and 4607, where a cutover removes a shown duplicate together with its folder.
+Rule 11 specifies that, and another message has the bytes, so the check allows it.
+
+## Verdicts on the three unlisted results
+
+All three stand, and the changelog names them.
+
+| Result | Python model | The promises |
+| --- | --- | --- |
+| A second message that was only listed is removed. | The same. It stays if it was opened, or if the first was opened and deleted; a revert restores it. | No write of the user is lost, the email keeps its `EMAILID` in INBOX, and the notice lists a compensation. 0.3.0 did the same to a delivered second message (example 23). |
+| A forwarded move to Trash returns to INBOX. | The same. A second deletion, by the current UID, is final. | It overrides an acknowledged `MOVE`, which is allowed only as a compensation that the user is shown. The follow-up notice is that. The cost is deleting a read email twice. |
+| A repaired keyword spelling is ignored. | Not compared: no example has two spellings. | Keywords compare without letter case, so no action or identity changes. 0.3.0 respelled one only if the message changed for another reason. |
+
+## Verdict on the limit of 16,384 messages
+
+**It loses mail that 0.3.0 keeps.** The model has no such limit. Fifteen `COPY 1:*` commands into the same folder exceed it.
+
+| History of an unopened email with 16,385 messages, misfiled into Junk | 0.3.0 | As first implemented | Now |
+| --- | --- | --- | --- |
+| Junk is emptied; repair | INBOX | Nothing | INBOX (`LargeFamilyTest`) |
+| All are in Work; repair; Work is emptied | INBOX, from reading `ReturnFolders` | Not run | **Nothing** (family-1). A verification reports the difference. |
+
+Both were run on the replay module's in-memory mailbox, where 16,384 messages leave one. Replay dropped the guard after each record,
+although the limit only bounds stored rows. It now drops it only from the cutover's result.
+
+family-1 is open. Removing the limit would fix it, but each write to a guarded message reads its whole family on the apply thread, and that cost
+was not measured for larger families. Another option is to keep the guard on a bounded subset, as `GuardAdoption` does, at the price of an unneeded return.
