@@ -19,6 +19,7 @@ Each patch applies to the commit that it or its entry names.
 - [How the coordinator drives shards and places replicas](design/coordinator-protocol.md)
 - [The coordinator at 400 nodes, and the next limit](design/coordinator-scale.md)
 - [A loss of LMTP throughput that did not repeat](design/cost-of-0.3.0.md)
+- [The cost of the new rules, the digests and the quota rows](design/cost-of-the-new-rules.md)
 - [The cost of a cutover](design/cutover-cost.md)
 - [A cutover as parts of finished rows](design/cutover-parts.md)
 - [Evaluating only what a repair changes](design/differential-filter.md)
@@ -82,6 +83,7 @@ Each patch applies to the commit that it or its entry names.
 - [Implementing version 2 of the undo rules](design/undo-rules-version-2.md)
 - [Speed work that was not applied](design/undo-speed-after-0.2.0.md)
 - [Keeping clients fast during an undo](design/undo-throttle.md)
+- [Two patches that wait for a tester](design/unmerged-work.md)
 
 ## Bugs
 
@@ -172,6 +174,7 @@ Each patch applies to the commit that it or its entry names.
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
 - [An undo that cancels an APPEND left a running COPY partial (group-4)](bugs/group-4-cancelled-append-interrupts-copy.md)
+- [A family of over 16,384 messages loses its guard (guard-1, open)](bugs/guard-of-large-family.md)
 - [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
 - [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
 - [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
@@ -318,6 +321,7 @@ Each patch applies to the commit that it or its entry names.
 - [replication-8 and recovery-8: a leader change during an install starts a loop](bugs/replication-8-recovery-8-install-loop.md)
 - [A rescan logged text of an email's header](bugs/rescan-logs-header-text.md)
 - [restart-1: a disk that filled while another voter was demoted stopped the shard](bugs/restart-1-full-voter-blocks-promotion.md)
+- [Restoring expunged mail by a time range removed sent mail](bugs/restore-by-cancelled-range.md)
 - [A restore gave identical emails the wrong dates](bugs/restore-swaps-dates-of-identical-emails.md)
 - [A retry got 452 from the mailbox that its first attempt had filled](bugs/retry-refused-by-its-own-copy.md)
 - [A revert took returned mail that the user had seen](bugs/returned-mail-is-not-shown-again.md)
@@ -400,6 +404,8 @@ Each patch applies to the commit that it or its entry names.
 - [adaptive-transfer-rate.patch](patches/adaptive-transfer-rate.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
+- [cutover-oracle.patch](patches/cutover-oracle.patch)
+- [full-stop-upgrades.patch](patches/full-stop-upgrades.patch)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
