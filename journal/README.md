@@ -123,6 +123,7 @@ Each patch applies to the commit that it or its entry names.
 - [The fault checker required a return beside a remaining copy (campaign-1)](bugs/campaign-1-checker-requires-return-beside-copy.md)
 - [A cancelled `COPY` lost an email whose source another client had deleted](bugs/cancelled-copy-loses-email.md)
 - [`CertificateExpiring` looked only at the leaf certificate](bugs/certificate-expiry-ignores-chain.md)
+- [The fault checker ignored an expunge of a current UID](bugs/checker-expunge-after-two-cutovers.md)
 - [With a full spool disk, reads of a large email closed the connection (clients-5)](bugs/clients-5-full-spool-closes-reads.md)
 - [clients-6: BODYSTRUCTURE of one email froze IMAP for other users](bugs/clients-6-mime-scan-stalls-frontend.md)
 - [A confirmation at the terminal committed after a filter change](bugs/commit-prompt-ignores-filter-change.md)

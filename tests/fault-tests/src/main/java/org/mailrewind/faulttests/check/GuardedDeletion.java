@@ -209,12 +209,24 @@ final class GuardedDeletion {
             // It names no message that a cutover has returned, so it has no effect on any timeline.
             return Stream.of(state);
         }
+        if (state.repaired().applyWrite(write) == null
+                && state.repaired().folder().equals("INBOX")) {
+            // Another cutover has taken back the return. The retired UID has lost its \Deleted, and the new one has it.
+            UndoHistory undo = timelines.findUndo(state.movingGeneration());
+            Interval commit = undo == null ? null : undo.commit();
+            Interval listing = write.source() == null ? null : write.source().listing();
+            if (commit == null || listing == null || listing.precedes(commit) || !EmailModel.isFaulty(state.filter())) {
+                return Stream.of(state);
+            }
+            Stream<State> removals = applyEffect(state, write, live, generation);
+            return commit.precedes(listing) ? removals : Stream.concat(Stream.of(state), removals);
+        }
+        return applyEffect(state, write, live, generation);
+    }
+
+    private Stream<State> applyEffect(State state, Write write, Message live, int generation) {
         Message faulty = requireNonNull(state.faulty()).applyWrite(write);
         Message repaired = state.repaired().applyWrite(write);
-        if (repaired == null && state.repaired().folder().equals("INBOX")) {
-            // Another cutover has taken back the return, and the retired UID has lost its \Deleted.
-            return Stream.of(state);
-        }
         return listGuardsAfter(state, write, live.folder()).stream()
                 .map(guard -> new State(
                         state.filter(),
