@@ -9,3 +9,6 @@ ignore an acknowledged `UID EXPUNGE` of a current `\Deleted` message, so the che
 
 Allowing both results always would have been looser. The checker now compares the listing that supplied the UID with the commit that
 last moved the message. An earlier listing requires the message to stay, a later one requires its removal, and only an overlap allows both.
+
+A second reader (a model) agreed. On the failing record the old checker reports 2 violations and the new one none; with the record altered
+to keep the message, it reports 2. Two things remain: a `CheckerTest` case, and requiring the removal when an overlapping listing already shows the new UID.
