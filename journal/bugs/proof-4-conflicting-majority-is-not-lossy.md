@@ -24,19 +24,7 @@ was lower about half of the time.
 | A constant above the clock | Rejected: after a resume or an import a mailbox's values are ahead of the clock, and both recoveries would give the *same* one. |
 | A constant, and the seconds since the last renewal | Chosen. It rises with time from any base. The first renewal counts from 2025, which uses 32 million values per year of about 2,500 million. |
 
-**Limits.** Each further gap in the lost history adds up to 2^17, which takes 36 hours to pass. If the survivor's node returns with an empty disk,
-no node has any trace of the recovery, and the old majority serves without a command.
-
-**Open (proof-5).** `unwitnessed_recovery_lowers_uid_validity.py` shows UIDVALIDITY fall from 1863397965 to 1799511009, after `cluster resume`
-and beside the emptied node. It needs no `--accept-single-copy`, because the survivor serves reads. The other replicas hold the same bytes as
-after a plain loss of the third disk, so each fix has a cost in that case or in every recovery:
-
-| Option | Why not |
-| --- | --- |
-| Renew at every resume, and at every restart beside an empty disk | All clients would download their mail again after faults that lose nothing. |
-| The survivor serves no reads until it is copied | No mail could be read until a second machine exists. |
-| The survivor keeps the old value until it is copied | UIDNEXT and MODSEQs would fall under an unchanged UIDVALIDITY, which no client can detect. |
-| Front-ends remember the highest epoch | They forget it at a restart. |
+**Limits.** [proof-5](proof-5-unwitnessed-renewal.md) covers a history of which no replica has a trace.
 
 **Test.** `RecoveryTest.anyConflictingOrUnreachableReplicaMakesTheRecoveryLossy` and
 `bug-tests/recovery/recovery_from_conflicting_majority_is_not_lossy.py` failed without the fix and pass with it.

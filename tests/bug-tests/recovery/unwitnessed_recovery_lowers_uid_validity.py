@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """UIDVALIDITY falls if the survivor of a forced recovery is lost before any other replica has contacted it (proof-5).
 
-Trigger:  the shard is recovered by force from storage3, and a client reads its new UIDVALIDITY. storage3 is lost, and the other
-          nodes return. resumed: the operator runs `cluster resume`. emptied: storage3 starts with an empty disk.
+Trigger:  the shard is recovered by force from storage3, and a client reads its new UIDVALIDITY. storage3 is lost, the front-end
+          restarts, and the other nodes return.
+          resumed: the operator runs `cluster resume`. emptied: storage3 starts with an empty disk.
           With --control, the operator runs `cluster force-recover` instead.
 Expected: the UIDVALIDITY of INBOX never falls (RFC 9051, section 2.3.1.1).
 Got:      it returns to its value from before the recovery.
@@ -10,6 +11,7 @@ Got:      it returns to its value from before the recovery.
 
 import argparse
 import shutil
+import signal
 import sys
 import time
 
@@ -30,6 +32,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.read_inbox(ADDRESS)
         recovered_value = read_uid_validity(cluster)
         cluster.kill_nodes(3)
+        cluster.stop_process("frontend", signal.SIGKILL)
+        cluster.start_frontend()
         for number in (1, 2):
             cluster.start_node(number)
         cluster.wait_until_leaderless(1, 2)

@@ -54,6 +54,10 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     @Nullable
     CompletableFuture<?> responseConsumed;
 
+    /** If set, {@link #result} completes only after the future that this returns for the response. */
+    @Nullable
+    Function<R, CompletableFuture<?>> responseRecorder;
+
     private final RpcMethod<Q, R> method;
     private final Q request;
     private final Function<R, @Nullable Failure> failureOf;
@@ -88,6 +92,15 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {
         return rpc.call(node, method, request, Duration.ofNanos(Math.max(1, answerDeadlineNanos - nowNanos)));
+    }
+
+    void completeResult(R response) {
+        CompletableFuture<?> recorded = responseRecorder == null ? null : responseRecorder.apply(response);
+        if (recorded == null || recorded.isDone()) {
+            result.complete(response);
+        } else {
+            recorded.thenRun(() -> result.complete(response));
+        }
     }
 
     /** Completes with {@code response} once it no longer counts as in flight. */

@@ -19,6 +19,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.RenewalBound;
 import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.model.Address;
@@ -50,6 +51,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     private final long clientId = new SecureRandom().nextLong();
     private final RpcClient rpc;
+    private final RenewalWitness renewalWitness;
     private final AdmissionControl admission = new AdmissionControl(System::nanoTime);
     private final WatchSender watchSender;
     private final Timer readTimer;
@@ -61,8 +63,14 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private volatile FeatureLevel featureLevel = FeatureLevel.RELEASE_0_1;
     private long mapEpoch = -1;
 
-    /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
+    /** Creates a client whose {@link RenewalWitness} stores nothing. */
     public ShardClient(RpcClient rpc, MeterRegistry registry) {
+        this(rpc, new RenewalWitness(), registry);
+    }
+
+    /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
+    public ShardClient(RpcClient rpc, RenewalWitness renewalWitness, MeterRegistry registry) {
+        this.renewalWitness = renewalWitness;
         this.rpc = rpc;
         this.watchSender = new WatchSender(rpc, System::nanoTime);
         this.readTimer = createTimer(registry, "read");
@@ -86,6 +94,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 updated.add(new ShardRoute(shard, replicas, rpc, admission, System::nanoTime));
             }
         }
+        renewalWitness.setInstallationId(map.getInstallationId());
         mapEpoch = map.getEpoch();
         featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         routes = List.copyOf(updated);
@@ -119,6 +128,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 || request.getUploadChunk().getIndex() > 0
                 || request.getDeliver().getContent().hasUploadId();
         return continuesLargeEmail ? LARGE_EMAIL_TIMEOUT : MAILBOX_TIMEOUT;
+    }
+
+    public RenewalWitness getRenewalWitness() {
+        return renewalWitness;
     }
 
     public boolean hasShardMap() {
@@ -160,6 +173,10 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         ShardRoute route = knownRoutes.get(shard);
         MailboxRequest.Builder routed =
                 request.toBuilder().setShard(shard).setFeatureLevel(featureLevel.getFieldValue());
+        RenewalBound witnessedRenewal = renewalWitness.findBound(shard);
+        if (witnessedRenewal != null && routed.getFeatureLevel() >= FeatureLevel.RELEASE_0_4.getNumber()) {
+            routed.setWitnessedRenewal(witnessedRenewal);
+        }
         if (request.hasWatch()) {
             return watchSender.startWatch(route, routed.build());
         }
@@ -181,6 +198,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
             call.resolutionDeadlineNanos = start + UnstagedCopies.PAGE_TIMEOUT.toNanos();
             call.continuesCommand = request.getCopy().getSelection().getResumed();
         }
+        call.responseRecorder = response -> renewalWitness.recordResponse(shard, response);
         call.responseConsumed = responseConsumed;
         call.transfer = Transfer.of(mailbox, request);
         Timer timer = write ? writeTimer : readTimer;

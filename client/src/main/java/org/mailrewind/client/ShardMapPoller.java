@@ -6,35 +6,34 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.GetShardMap;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
-/** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. */
+/** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. Each poll also exchanges the bounds of both nodes' {@link RenewalWitness}. */
 public final class ShardMapPoller implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
     private final RpcClient rpc;
     private final List<NodeAddress> seeds;
-    private final Consumer<ShardMap> listener;
+    private final ShardClient client;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("shard-map-poller").daemon().factory());
     private volatile List<NodeAddress> nodes;
     private volatile long epoch;
 
-    /** Starts polling {@code seeds} and every node of the latest map. {@code listener} gets each newer map. */
-    public ShardMapPoller(RpcClient rpc, List<NodeAddress> seeds, Consumer<ShardMap> listener) {
+    /** Starts polling {@code seeds} and every node of the latest map. {@code client} gets each newer map. */
+    public ShardMapPoller(RpcClient rpc, List<NodeAddress> seeds, ShardClient client) {
         if (seeds.isEmpty()) {
             throw new IllegalArgumentException("seeds must name at least one storage node");
         }
         this.rpc = rpc;
         this.seeds = List.copyOf(seeds);
         this.nodes = this.seeds;
-        this.listener = listener;
+        this.client = client;
         scheduler.scheduleWithFixedDelay(this::pollNode, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -46,8 +45,14 @@ public final class ShardMapPoller implements AutoCloseable {
     private void pollNode() {
         List<NodeAddress> candidates = nodes;
         NodeAddress node = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
-        GetShardMap request = GetShardMap.newBuilder().setKnownEpoch(epoch).build();
-        rpc.call(node, ShardMethods.GET_SHARD_MAP, request, POLL_TIMEOUT).thenAccept(this::adoptMap);
+        GetShardMap request = GetShardMap.newBuilder()
+                .setKnownEpoch(epoch)
+                .setWitnessedRenewals(client.getRenewalWitness().getBounds())
+                .build();
+        rpc.call(node, ShardMethods.GET_SHARD_MAP, request, POLL_TIMEOUT).thenAccept(map -> {
+            adoptMap(map);
+            client.getRenewalWitness().mergeBounds(map.getWitnessedRenewals());
+        });
     }
 
     private synchronized void adoptMap(ShardMap map) {
@@ -59,6 +64,6 @@ public final class ShardMapPoller implements AutoCloseable {
                 .flatMap(placement -> placement.getReplicasList().stream())
                 .map(NodeAddress::parse);
         nodes = Stream.concat(seeds.stream(), replicas).distinct().toList();
-        listener.accept(map);
+        client.updateShardMap(map);
     }
 }

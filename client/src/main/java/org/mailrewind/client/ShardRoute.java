@@ -238,7 +238,7 @@ final class ShardRoute {
             Failure failure = error != null ? toFailure(error) : call.findFailure(response);
             if (failure == null) {
                 remove(call);
-                call.result.complete(response);
+                call.completeResult(response);
             } else {
                 handleFailure(call, node, failure);
             }

@@ -47,7 +47,7 @@ final class FrontendNode {
     static void start(NodeContext context) throws IOException {
         NodeConfiguration configuration = context.configuration;
         NettyTransport transport = context.createTransport();
-        ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
+        ShardClient shardClient = context.createShardClient(transport);
         transport.requirePeerLevel(shardClient::getFeatureLevel);
         LoginVerifier loginVerifier =
                 context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));

@@ -21,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.coordinator.node.RenewalFile;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.rpc.NettyTransport;
@@ -127,5 +129,10 @@ final class NodeContext implements AutoCloseable {
                 LOG.error("A part of the node failed to stop", e);
             }
         }
+    }
+
+    ShardClient createShardClient(NettyTransport transport) {
+        RenewalFile renewalFile = register(new RenewalFile(configuration.dataDirectory()));
+        return register(new ShardClient(transport.getClient(), renewalFile.loadWitness(), registry));
     }
 }

@@ -55,7 +55,7 @@ final class StorageNode {
         NettyTransport transport = context.createTransport();
         RpcServer rpcServer = context.register(
                 transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
-        ShardClient shardClient = context.register(new ShardClient(transport.getClient(), context.registry));
+        ShardClient shardClient = context.createShardClient(transport);
         RaftNode raft = context.register(
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         ClusterClock clock =

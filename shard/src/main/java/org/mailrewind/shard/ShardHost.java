@@ -335,9 +335,17 @@ public final class ShardHost implements AutoCloseable {
         CompletableFuture<MailboxResponse> response = serve(
                 request.getShard(),
                 request.getFeatureLevel(),
-                replica -> replica.getMailboxService().handle(MailboxId.of(new Address(request.getAddress())), request),
+                replica -> handleMailboxRequest(replica, request),
                 failure -> MailboxResponse.newBuilder().setFailure(failure).build());
         return request.hasWatch() ? response : response.whenComplete((_, _) -> sample.stop(requestTimer));
+    }
+
+    private static CompletableFuture<MailboxResponse> handleMailboxRequest(
+            ShardReplica replica, MailboxRequest request) {
+        MailboxId mailbox = MailboxId.of(new Address(request.getAddress()));
+        return replica.getGapService()
+                .exchangeRenewals(
+                        request, checked -> replica.getMailboxService().handle(mailbox, checked));
     }
 
     private CompletableFuture<ControlResponse> handle(ControlRequest request) {

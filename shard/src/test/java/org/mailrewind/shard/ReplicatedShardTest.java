@@ -41,6 +41,8 @@ import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.client.proto.RenewalBound;
+import org.mailrewind.client.proto.RenewalBounds;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.client.proto.ShardPlacement;
 import org.mailrewind.model.FeatureLevel;
@@ -115,12 +117,7 @@ class ReplicatedShardTest {
         }
         client = register(
                 new ShardClient(register(network.newClient(new NodeAddress("client", 1))), new SimpleMeterRegistry()));
-        client.updateShardMap(ShardMap.newBuilder()
-                .setEpoch(1)
-                .addShards(ShardPlacement.newBuilder()
-                        .addAllReplicas(
-                                addresses.stream().map(NodeAddress::toString).toList()))
-                .build());
+        client.updateShardMap(createShardMap().setEpoch(1).build());
         client.call(
                         ControlRequest.newBuilder()
                                 .setCreateMailboxes(CreateMailboxes.newBuilder()
@@ -167,6 +164,50 @@ class ReplicatedShardTest {
         waitUntilServing(diverged);
         nodes.getLast().host().stopReplica(0);
         assertThat(countMessages()).isEqualTo(2);
+    }
+
+    @Test
+    void shardExceedsEachWitnessedRenewalOnce() {
+        level = FeatureLevel.RELEASE_0_4;
+        client.updateShardMap(
+                createShardMap().setEpoch(2).setFeatureLevel(level.getNumber()).build());
+
+        // The second bound is further ahead than the elapsed time makes a renewal skip.
+        for (long skippedCount : List.of(100_000_000L, 1_000_000L)) {
+            long witnessedValue = readUidValidity() + skippedCount;
+            RenewalBound bound = RenewalBound.newBuilder()
+                    .setSkippedCount(skippedCount)
+                    .setMinValue(witnessedValue)
+                    .build();
+            client.getRenewalWitness()
+                    .mergeBounds(RenewalBounds.newBuilder()
+                            .putBoundsByShard(0, bound)
+                            .build());
+
+            long renewedValue = readUidValidity();
+
+            assertThat(renewedValue).isGreaterThan(witnessedValue).isEqualTo(readUidValidity());
+            assertThat(client.getRenewalWitness()
+                            .getBounds()
+                            .getBoundsByShardOrThrow(0)
+                            .getMinValue())
+                    .isStrictlyBetween(witnessedValue, renewedValue);
+        }
+    }
+
+    private long readUidValidity() {
+        return Integer.toUnsignedLong(client.call(Requests.openFolder("INBOX").build())
+                .join()
+                .getOpenedFolder()
+                .getStatus()
+                .getUidValidity());
+    }
+
+    private ShardMap.Builder createShardMap() {
+        return ShardMap.newBuilder()
+                .addShards(ShardPlacement.newBuilder()
+                        .addAllReplicas(
+                                addresses.stream().map(NodeAddress::toString).toList()));
     }
 
     private static byte[] createLargeEmail() {

@@ -62,7 +62,7 @@ public record HistoryGap(
     private static final long PENDING_EPOCH = Long.MAX_VALUE;
     private static final long MIN_SKIPPED_POSITION_COUNT = 1 << 30;
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 20;
-    private static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
+    public static final long MIN_SKIPPED_UID_VALIDITY_COUNT = 1 << 16;
 
     /** Any instant that all replicas share would do. A recent one uses fewer of the 2^32 values. */
     private static final Instant RENEWAL_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
@@ -157,7 +157,7 @@ public record HistoryGap(
     }
 
     /** Returns a UIDVALIDITY above those that the lost entries can have allocated after {@code lastUidValidity}. */
-    long advanceUidValidity(long lastUidValidity) {
+    public long advanceUidValidity(long lastUidValidity) {
         long value = Math.max(lastUidValidity, TimeUnit.MILLISECONDS.toSeconds(uidValidityTimeMs));
         return advance(value, skippedUidValidityCount, Folder.MAX_UID);
     }

@@ -39,7 +39,7 @@ public final class VerbApiService implements MailService {
         int ioThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, seeds.size());
         transport = new NettyTransport(secret, tls, ioThreadCount, registry);
         client = new ShardClient(transport.getClient(), registry);
-        poller = new ShardMapPoller(transport.getClient(), seeds, client::updateShardMap);
+        poller = new ShardMapPoller(transport.getClient(), seeds, client);
     }
 
     public ShardClient getClient() {

@@ -53,7 +53,7 @@ public final class FrontendAgent implements AutoCloseable {
         this.seeds = List.copyOf(seeds);
         this.rpc = rpc;
         this.registry = registry;
-        this.poller = new ShardMapPoller(rpc, seeds, shardClient::updateShardMap);
+        this.poller = new ShardMapPoller(rpc, seeds, shardClient);
         this.delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
     }
 

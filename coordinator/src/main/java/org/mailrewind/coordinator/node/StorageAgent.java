@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.Failure;
@@ -169,7 +170,7 @@ public final class StorageAgent implements AutoCloseable {
         agent.identity.checkAddress(agent.getTopology(), agent.startedWithReplicas);
         agent.identity.recordTopology(agent.getTopology());
         agent.awaitsOffer = Topologies.listStorageNodes(agent.getTopology()).size() == 1 && !raft.isDiskCurrent();
-        agent.registerMethods(server);
+        agent.registerMethods(server, shardClient.getRenewalWitness());
         raft.setProposalGuard(agent::findStampRefusal);
         CoordinatorMetrics.register(
                 registry,
@@ -249,13 +250,18 @@ public final class StorageAgent implements AutoCloseable {
         coordinatorThread.close();
     }
 
-    private void registerMethods(RpcServer server) {
+    private void registerMethods(RpcServer server, RenewalWitness witness) {
         server.register(ShardMethods.GET_SHARD_MAP, request -> {
             ShardMap map = shardMap;
             // A front-end keeps the highest epoch, even if another installation has counted it.
             boolean trusted = installationCheck.getVerdict() != InstallationCheck.Verdict.UNCHECKED && !isForeign();
-            return completedFuture(
-                    trusted && map.getEpoch() > request.getKnownEpoch() ? map : ShardMap.getDefaultInstance());
+            if (!trusted) {
+                return completedFuture(ShardMap.getDefaultInstance());
+            }
+            witness.mergeBounds(request.getWitnessedRenewals());
+            return completedFuture((map.getEpoch() > request.getKnownEpoch() ? map.toBuilder() : ShardMap.newBuilder())
+                    .setWitnessedRenewals(witness.getBounds())
+                    .build());
         });
         server.register(
                 NodeMethods.GET_TOPOLOGY,

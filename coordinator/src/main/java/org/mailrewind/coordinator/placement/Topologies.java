@@ -169,6 +169,7 @@ public final class Topologies {
         ShardMap.Builder map = ShardMap.newBuilder()
                 .setEpoch(topology.getEpoch())
                 .setClusterId(topology.getClusterId())
+                .setInstallationId(topology.getInstallationId())
                 .setFeatureLevel(topology.getFeatureLevel());
         for (Placement placement : topology.getShardsList()) {
             map.addShardsBuilder()

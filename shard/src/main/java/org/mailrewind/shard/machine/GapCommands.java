@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import java.util.List;
+import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.shard.proto.RecordGap;
@@ -16,8 +17,10 @@ record GapCommands(ShardWriter shard) {
         List<HistoryGap> gaps = shard.listGaps();
         long lastTerm = gaps.isEmpty() ? 0 : gaps.getLast().term();
         boolean isRecovery = command.getTerm() > lastTerm && Epochs.isGapBetween(lastTerm, command.getTerm());
-        boolean isRenewal = command.getRenewsUidValidity()
-                && (gaps.isEmpty() || !gaps.getLast().renewsUidValidity());
+        boolean isRenewal = command.hasWitnessedRenewal()
+                ? !RenewalWitness.isAtLeast(Renewals.computeBound(gaps), command.getWitnessedRenewal())
+                : command.getRenewsUidValidity()
+                        && (gaps.isEmpty() || !gaps.getLast().renewsUidValidity());
         if (isRecovery || isRenewal) {
             shard.addGap(new HistoryGap.Parameters(
                     Math.max(lastTerm, command.getTerm()),

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
@@ -17,7 +19,10 @@ import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Gap;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.RenewalBound;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoDirective;
@@ -25,6 +30,7 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.shard.machine.Renewals;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.RecordGap;
 import org.mailrewind.shard.proto.ResolvedRepair;
@@ -74,6 +80,7 @@ public final class GapService {
     private volatile long sharedPosition;
     private volatile long filterDeadlineNanos;
     private volatile List<HistoryGap> gaps = List.of();
+    private volatile RenewalBound renewalBound = RenewalBound.getDefaultInstance();
     private volatile CatchUpStage stage = CatchUpStage.COMPLETE;
     private volatile boolean isRecoveryComplete;
     private volatile long precedingFilterVersion;
@@ -130,6 +137,7 @@ public final class GapService {
         boolean hasNewGap = state.listGaps().size() != gaps.size();
         stage = state.getCatchUpStage();
         gaps = state.listGaps();
+        renewalBound = Renewals.computeBound(gaps);
         return hasNewGap;
     }
 
@@ -167,7 +175,7 @@ public final class GapService {
     public void submitGapIfDue() {
         boolean renewsUidValidity = Epochs.isRecoveryBetween(getLastGapTerm(), term) && !isRecoveryComplete;
         if (isGapDue() && canLogGap() && isSubmitting.compareAndSet(false, true)) {
-            var _ = submitGap(renewsUidValidity, sharedPosition).whenComplete((_, failure) -> {
+            var _ = submitGap(createGap(renewsUidValidity, sharedPosition)).whenComplete((_, failure) -> {
                 isReadOnly = !renewsUidValidity
                         && failure != null
                         && Failures.classify(failure).getCode() == FailureCode.FAILURE_CODE_DISK_FULL;
@@ -176,8 +184,37 @@ public final class GapService {
         }
     }
 
-    private CompletableFuture<Void> submitGap(boolean renewsUidValidity, long gapSharedPosition) {
-        RecordGap.Builder gap = RecordGap.newBuilder()
+    /** Passes {@code request} to {@code handler} if the shard has reached its witnessed renewal, and reports a higher one. */
+    public CompletableFuture<MailboxResponse> exchangeRenewals(
+            MailboxRequest request, Function<MailboxRequest, CompletableFuture<MailboxResponse>> handler) {
+        if (!request.hasWitnessedRenewal() && renewalBound.getSkippedCount() == 0) {
+            return handler.apply(request);
+        }
+        RenewalBound witnessed = request.getWitnessedRenewal();
+        checkRenewalReached(witnessed);
+        return handler.apply(request.toBuilder().clearWitnessedRenewal().build())
+                .thenApply(response -> renewalBound.equals(witnessed)
+                        ? response
+                        : response.toBuilder().setRenewal(renewalBound).build());
+    }
+
+    /** Starts a renewal, and refuses the request as retryable, if a client may have seen a higher UIDVALIDITY in a lost history. */
+    private void checkRenewalReached(RenewalBound witnessed) {
+        if (RenewalWitness.isAtLeast(renewalBound, witnessed)) {
+            return;
+        }
+        if (!isGapDue() && isSubmitting.compareAndSet(false, true)) {
+            RecordGap.Builder gap = createGap(true, 0)
+                    .setWitnessedRenewal(witnessed)
+                    .setSkippedUidValidityCount(Renewals.countSkippedValues(gaps, replica.getTimeMs(), witnessed));
+            var _ = submitGap(gap).whenComplete((_, _) -> isSubmitting.set(false));
+        }
+        throw new OverloadedException(
+                "shard " + replica.getShard() + " has lost a forced recovery, and has yet to renew UIDVALIDITY");
+    }
+
+    private RecordGap.Builder createGap(boolean renewsUidValidity, long gapSharedPosition) {
+        return RecordGap.newBuilder()
                 .setTerm(term)
                 .setLastIndex(startIndex)
                 .setSharedPosition(gapSharedPosition)
@@ -186,6 +223,9 @@ public final class GapService {
                         renewsUidValidity ? HistoryGap.countSkippedUidValidities(gaps, replica.getTimeMs()) : 0)
                 .setPrecedingFilterVersion(precedingFilterVersion)
                 .setSeed(ThreadLocalRandom.current().nextLong());
+    }
+
+    private CompletableFuture<Void> submitGap(RecordGap.Builder gap) {
         return gapProposer
                 .submit(Command.newBuilder().setRecordGap(gap).build(), Proposer.Priority.READ, null)
                 .thenAccept(isAdded -> {
@@ -193,7 +233,7 @@ public final class GapService {
                         LOG.warn(
                                 "Shard {} may have lost entries; its sessions end, and its folders {}",
                                 replica.getShard(),
-                                renewsUidValidity ? "get new UIDVALIDITY values" : "skip UIDs");
+                                gap.getRenewsUidValidity() ? "get new UIDVALIDITY values" : "skip UIDs");
                     }
                 });
     }
@@ -306,7 +346,7 @@ public final class GapService {
         response.addAllGaps(describeGaps(gaps, term));
         return isCovered
                 ? completedFuture(response.build())
-                : submitGap(true, 0).thenApply(_ -> response.build());
+                : submitGap(createGap(true, 0)).thenApply(_ -> response.build());
     }
 
     /** Returns {@code gaps}, and one further element if a forced recovery before {@code term} has none. */
