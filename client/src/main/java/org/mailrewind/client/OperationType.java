@@ -27,6 +27,8 @@ public enum OperationType {
                     FIND_MESSAGES,
                     MEASURE_MESSAGES,
                     LIST_RETIRED_UIDS,
+                    LIST_SCRIPTS,
+                    GET_SCRIPT,
                     CHARGE_LOGIN_BUCKET,
                     OPERATION_NOT_SET -> READ;
             case FETCH_MESSAGES -> CONDITIONAL_WRITE;
@@ -46,6 +48,10 @@ public enum OperationType {
                     SUBSCRIBE,
                     CLAIM_RECENT,
                     CONFIRM_SEEN,
+                    PUT_SCRIPT,
+                    ACTIVATE_SCRIPT,
+                    DELETE_SCRIPT,
+                    RENAME_SCRIPT,
                     REHASH_PASSWORD -> WRITE;
         };
     }

@@ -34,6 +34,7 @@ public final class Verbs {
                     CREATE_FOLDER,
                     RENAME_FOLDER,
                     DELETE_FOLDER,
+                    CHANGE_SCRIPT,
                     SUBSCRIBE -> true;
             case DELIVER, PURGE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ADOPT_GUARDS, ACTION_NOT_SET -> false;
         };

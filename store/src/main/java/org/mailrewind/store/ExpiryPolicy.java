@@ -67,6 +67,7 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->
                         isOlderThan(value, Math.max(shard.getDuplicateWindowMs(), DuplicateRecord.DEFAULT_WINDOW_MS));
                     case Keys.UPLOAD -> isUploadExpired(value);
+                    case Keys.SCRIPT_SOURCE, Keys.SCRIPT_SET -> ScriptTable.isExpired(value, horizon);
                     case Keys.TRACKED_ID ->
                         new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();
                     case Keys.RETURN_FOLDER -> isPendingReturnExpired(key, value);

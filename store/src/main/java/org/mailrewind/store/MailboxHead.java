@@ -59,6 +59,9 @@ public final class MailboxHead {
     /** The shard's id salt when the mailbox was created. Stored only if it is positive. */
     int idSalt;
 
+    /** The position of the last verb that changed the mailbox's scripts, or zero. Stored only if it is positive. */
+    public long scriptPosition;
+
     public static MailboxHead decode(byte[] value) {
         Decoder in = new Decoder(value);
         MailboxHead head = new MailboxHead();
@@ -93,6 +96,7 @@ public final class MailboxHead {
         if (in.hasRemaining()) {
             head.undos = AppliedUndos.decode(head.undos.lastUndo(), in);
         }
+        head.scriptPosition = in.hasRemaining() ? in.readVarint() : 0;
         return head;
     }
 
@@ -117,7 +121,7 @@ public final class MailboxHead {
         if (writeCount != 0) {
             out.putVarint(writeCount).putVarint(revocationCount).putVarint(lastLayoutPosition);
         }
-        boolean storesUndos = !undos.isOrdered();
+        boolean storesUndos = !undos.isOrdered() || scriptPosition != 0;
         if (gapCount != 0 || idSalt != 0 || storesUndos) {
             out.putVarint(gapCount).putVarint(creationGapCount).putVarint(renewedUidValidity);
         }
@@ -126,6 +130,9 @@ public final class MailboxHead {
         }
         if (storesUndos) {
             undos.encode(out);
+        }
+        if (scriptPosition != 0) {
+            out.putVarint(scriptPosition);
         }
         return out.build();
     }

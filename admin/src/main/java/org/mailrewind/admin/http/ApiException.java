@@ -91,6 +91,7 @@ public final class ApiException extends RuntimeException {
                     FAILURE_CODE_OUTCOME_UNKNOWN -> Code.UNAVAILABLE;
             case FAILURE_CODE_NO_SUCH_MAILBOX,
                     FAILURE_CODE_NO_SUCH_FOLDER,
+                    FAILURE_CODE_NO_SUCH_SCRIPT,
                     FAILURE_CODE_NO_SUCH_DESTINATION,
                     FAILURE_CODE_NO_SUCH_EMAIL -> Code.NOT_FOUND;
             case FAILURE_CODE_ALREADY_EXISTS,

@@ -76,7 +76,7 @@ public final class LiveVerbs implements RuleContext {
         switch (verb.getActionCase()) {
             case FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE -> applyToNamedFamilies();
             case APPEND -> appendEmail(verb.getAppend());
-            case CONFIRM_SEEN -> {}
+            case CONFIRM_SEEN, CHANGE_SCRIPT -> {}
             case CREATE_FOLDER -> state.ensureFolder(verb.getCreateFolder().getName());
             case RENAME_FOLDER ->
                 state.renameOrMergeFolder(

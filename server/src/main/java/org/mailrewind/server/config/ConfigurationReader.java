@@ -190,7 +190,7 @@ public final class ConfigurationReader {
             return file.toAbsolutePath().resolveSibling(text).normalize();
         } else if (type == Duration.class) {
             Duration duration = Durations.parseDuration(text);
-            if (duration.isZero()) {
+            if (duration.isZero() && setting.minimum() > 0) {
                 throw new IllegalArgumentException("the duration must be longer than 0s");
             }
             return duration;

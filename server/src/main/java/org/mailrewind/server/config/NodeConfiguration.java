@@ -36,6 +36,9 @@ public record NodeConfiguration(
         @Setting("The spam scanner that a storage node asks during an undo with `--rescan`.")
         ScannerSettings scanner,
 
+        @Setting("The outgoing mail of users' scripts. Give every node the same values.")
+        RelaySettings relay,
+
         @Setting("The mail ports of a front-end.") List<ListenerSettings> listeners,
         @Setting("Protocol settings of a front-end.") MailSettings mail,
         @Setting("Logging, to standard error.") LogSettings log) {

@@ -17,6 +17,6 @@ public @interface Setting {
 
     String defaultValue() default "";
 
-    /** The smallest value of an integer. */
+    /** The smallest value of an integer. Zero also permits a duration of zero. */
     int minimum() default 1;
 }

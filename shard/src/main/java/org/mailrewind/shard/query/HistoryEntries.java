@@ -9,6 +9,7 @@ import java.util.StringJoiner;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.Deliver;
@@ -95,6 +96,7 @@ final class HistoryEntries {
                         + formatCount(changeCount, "changed message");
             case FOLLOW_UP ->
                 "notice for undo " + Diffs.formatUndoId(verb.getFollowUp().getUndo());
+            case CHANGE_SCRIPT -> ScriptSets.describeChange(verb.getChangeScript());
             case DELETE_MAILBOX -> "the mailbox and all its messages";
             case ADOPT_GUARDS -> "protection from an undo of an earlier release";
             case ACTION_NOT_SET -> "";

@@ -20,9 +20,11 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
+import org.mailrewind.shard.machine.ScriptCommands;
 import org.mailrewind.shard.machine.Selector;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
+import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
@@ -65,6 +67,8 @@ public final class MailboxQueries {
             case FIND_MESSAGES -> FlagSearch.run(mailbox, request.getFindMessages(), response);
             case MEASURE_MESSAGES -> Selector.measurePage(mailbox, request.getMeasureMessages(), response);
             case LIST_RETIRED_UIDS -> RetiredUidQuery.run(mailbox, request.getListRetiredUids(), response);
+            case LIST_SCRIPTS -> response.setScripts(new ScriptTable(mailbox).readCurrentSet());
+            case GET_SCRIPT -> response.setScriptSource(ScriptCommands.readSource(mailbox, request.getGetScript()));
             case POLL, WATCH -> {}
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
         }

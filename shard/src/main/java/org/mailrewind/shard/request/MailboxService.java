@@ -56,6 +56,8 @@ public final class MailboxService {
         return switch (request.getOperationCase()) {
             case GET_ACCOUNT,
                     LIST_FOLDERS,
+                    LIST_SCRIPTS,
+                    GET_SCRIPT,
                     OPEN_FOLDER,
                     POLL,
                     READ_EMAIL,
@@ -89,6 +91,7 @@ public final class MailboxService {
             case COMPLETE_DELIVERY, DISCARD_COPY -> write(id, request, Priority.ESSENTIAL);
             case COPY, PUBLISH_COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
                 write(id, request, Priority.WRITE);
+            case PUT_SCRIPT, ACTIVATE_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT -> write(id, request, Priority.WRITE);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
     }

@@ -12,6 +12,7 @@ import org.mailrewind.client.proto.ExpungeMessages;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.OpenFolder;
+import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.StoreFlags;
@@ -122,5 +123,10 @@ public final class Requests {
 
     public static MailboxRequest.Builder subscribe(String name, boolean subscribed) {
         return start().setSubscribe(SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed));
+    }
+
+    public static MailboxRequest.Builder putScript(String name, String source, boolean activates) {
+        return start().setPutScript(
+                        PutScript.newBuilder().setName(name).setSource(source).setActivate(activates));
     }
 }

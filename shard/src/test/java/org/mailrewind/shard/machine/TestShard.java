@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,11 +29,14 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -196,6 +200,23 @@ final class TestShard implements AutoCloseable {
     <T> T read(Function<ShardView, T> reader) {
         try (ShardView view = new ShardView(database.openSnapshot())) {
             return reader.apply(view);
+        }
+    }
+
+    /** Moves the horizon past every verb, and deletes the rows that expire within 30 days. */
+    void expireHistory() {
+        long elapsedMs = Duration.ofDays(30).toMillis();
+        timeMs += elapsedMs;
+        apply(Command.newBuilder()
+                .setAdvanceHorizon(
+                        AdvanceHorizon.newBuilder().setElapsedMs(elapsedMs).setWindowMs(1)));
+        reclaimExpiredRows();
+    }
+
+    void reclaimExpiredRows() {
+        for (RetentionSweep sweep = new RetentionSweep(1); !sweep.isDone(); ) {
+            apply(Command.newBuilder()
+                    .setReclaim(Reclaim.newBuilder().setWindowMs(1).addAllCandidates(read(sweep::findCandidates))));
         }
     }
 
