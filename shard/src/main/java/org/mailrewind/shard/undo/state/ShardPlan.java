@@ -173,6 +173,13 @@ public final class ShardPlan {
                 : DecodingVersion.RELEASE_0_2;
     }
 
+    /** Returns the version with which a delivery's recorded filter reads the answer of the rescan of {@code undo}. */
+    public DecodingVersion getRescanDecodingVersion(ShardReader reader, long undo, DeliveryOutline delivery) {
+        return getRulesVersion(undo).isAtLeast(RulesVersion.V4) && mayReadSpamScore(reader, delivery.getFilterVersion())
+                ? getDecodingVersion(undo)
+                : getRecordedDecodingVersion(delivery);
+    }
+
     public long getRescanId(long undo) {
         return RescanRows.getRescanId(getRepair(undo));
     }

@@ -164,8 +164,9 @@ final class RepairEvaluator {
                 : plan.getFilter(filterUndo).getProgram().script();
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         ByteBuffer header = live.getReader().readHeader(emailId, delivery.isRepeat());
-        DecodingVersion version =
-                usesRecordedFilter ? plan.getRecordedDecodingVersion(delivery) : plan.getDecodingVersion(filterUndo);
+        DecodingVersion version = usesRecordedFilter
+                ? plan.getRescanDecodingVersion(mailbox.getShard(), rescanUndo, delivery)
+                : plan.getDecodingVersion(filterUndo);
         Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluateEdited(
                 script.withVersion(version),
                 delivery.parseEnvelope(),

@@ -24,7 +24,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.CatchUp;
@@ -38,6 +40,7 @@ import org.mailrewind.client.proto.Rescan;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.UndoCommand;
@@ -64,6 +67,8 @@ class RescanTest {
             .setWaitMs(10);
     private volatile String action = "no action";
     private volatile boolean isHanging;
+    private volatile String addedFields = "{}";
+    private volatile FeatureLevel featureLevel;
     private HttpServer scanner;
     private UndoService service;
     private EmbeddedShard shard;
@@ -71,16 +76,18 @@ class RescanTest {
     private int deliveryCount;
 
     @BeforeEach
-    void startShard(@TempDir Path directory) throws IOException {
+    void startShard(@TempDir Path directory, TestInfo test) throws IOException {
+        featureLevel = test.getTags().contains("upgrade") ? FeatureLevel.RELEASE_0_3 : FeatureLevel.LATEST;
         scanner = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/checkv2", this::answerScan);
         scanner.start();
         ScannerOptions options = new ScannerOptions(getScannerUrl(), 2, Duration.ofMinutes(1), List.of());
         service = new UndoService(UndoOptions.defaults(), options, new SimpleMeterRegistry());
-        shard = new EmbeddedShard(ShardOptions.defaults(directory), created -> {
-            context = created;
-            return service.create(created);
-        });
+        shard = new EmbeddedShard(
+                ShardOptions.defaults(directory).withClusterFeatureLevel(() -> featureLevel), created -> {
+                    context = created;
+                    return service.create(created);
+                });
         shard.createMailbox(ANN, "", 0);
         shard.createMailbox(BOB, "", 0);
         activateFilter("Junk");
@@ -111,6 +118,25 @@ class RescanTest {
                 .map(request -> Set.copyOf(request.get("Rcpt")))
                 .containsExactlyInAnyOrder(Set.of(ALIAS), Set.of(ALIAS));
         assertThat(requests.getFirst().getFirst("IP")).isEqualTo("192.0.2.1");
+    }
+
+    @Test
+    @Tag("upgrade")
+    void rescannedScoreHasTheSpamScaleOfItsUndo() {
+        directive
+                .getActiveFilterBuilder()
+                .setVersion(2)
+                .setSource("require [\"fileinto\", \"spamtest\"]; if spamtest \"10\" { fileinto \"Junk\"; }");
+        runStep(UndoStep.UNDO_STEP_ABORT, UndoProgress::getDone);
+        deliver(ANN, RECEIVED_FOR_ALIAS + "X-Rspamd-Score: 30\r\n", "before the upgrade");
+        featureLevel = FeatureLevel.LATEST;
+        deliver(ANN, RECEIVED_FOR_ALIAS + "X-Rspamd-Score: 30\r\n", "after the upgrade");
+        addedFields = "{'X-Spamd-Result': 'default: False [16.00 / 20.00]', 'X-Rspamd-Score': '16.00'}";
+        setRepair(createRescan(""));
+
+        assertThat(listMoves(commit())).containsExactly("2 from Junk to INBOX");
+        assertThat(listMoves(runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone)))
+                .isEmpty();
     }
 
     @Test
@@ -319,7 +345,9 @@ class RescanTest {
         requests.add(exchange.getRequestHeaders());
         exchange.sendResponseHeaders(200, 0);
         if (!isHanging) {
-            exchange.getResponseBody().write(RspamdRepliesTest.markReply("{'action': '" + action + "'}"));
+            exchange.getResponseBody()
+                    .write(RspamdRepliesTest.markReply(
+                            "{'action': '" + action + "', 'milter': {'add_headers': " + addedFields + "}}"));
             exchange.close();
         }
     }
