@@ -7,12 +7,17 @@ the backup and the time are the same whatever an earlier restore has done.
 that no restore has followed the export, and new mail skips 2^23 UIDs.
 
 The destination's value is not always new. It is lower if the exported one is ahead of the clock, after a recovery or a migration. It can be equal if both
-mailboxes were created within seconds. An unused folder then gets the exported value plus a random step below 2^20. A fixed step would give two restores the same value.
+mailboxes were created within seconds. An unused folder at first got the exported value plus a random step below 2^20. A fixed step would give two restores the same value.
 With the random one, two such restores collide once in a million, and the second value can be the lower one.
 
-**Open (export-11).** A forced recovery puts UIDVALIDITY 64 million seconds ahead of the clock, so that case lasts two years: see
+**export-11.** A forced recovery puts UIDVALIDITY 64 million seconds ahead of the clock, so that case lasts two years: see
 `second_restore_lowers_uid_validity.py`. A step of the seconds since the export would order the restores of one export, but not those of two.
 A step of the seconds since a fixed origin would use 64 million values per restore, and exhaust them after about 38 generations.
+
+So the export now records in `dovecot-uidlist` how far the value was ahead of the clock, rounded up, and a restore assigns the time plus that offset
+(`UidValidityClock`). Restores of one export are then ordered for ever, and so are those of exports with the same offset, which lasts 194 days.
+Without a record (the smallest higher value that equals the time modulo 2^26) the result falls when the clock passes the exported value,
+which is within a day for a small lead. No formula orders an export from before a recovery after one from behind it.
 
 **Cost.** Clients download a restored mailbox again by default.
 

@@ -18,3 +18,5 @@ directory is a folder if it has a Maildir++ name, or lies inside a tree with suc
 **Missed at first.** A second tester (a model) found nested folders that still became INBOX: one named `Mail`, and any in a tree with an `INBOX` directory
 but no control files, as mbsync writes it. Ancestors now outrank the name `Mail`, and `INBOX/cur` marks a root if no control file does. A `cur` directory
 alone does not: a stray one above the users' Maildirs would turn each INBOX into a folder. A byte order mark also hid a control file's first line.
+
+**nested-1.** That left `cur` above and no control file as a guess for INBOX. It is ambiguous, so the import now refuses it and asks for `--folder`.

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,6 @@ public final class Importer {
 
     /** Longer flags go into the body: percent-encoding can triple them, and a request line has at most 64 KiB. */
     private static final int MAX_QUERY_FLAGS_BYTES = 16 << 10;
-
-    /** The range of the random step by which a restore raises a UIDVALIDITY that is ahead of the clock. */
-    private static final int MAX_UID_VALIDITY_STEP = 1 << 20;
 
     /** What happens to the UIDs of an export. Those of another server are always kept where possible. */
     public enum ExportedUids {
@@ -98,6 +94,7 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
+        UidValidityClock clock = new UidValidityClock(mailbox, folders);
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {
@@ -112,7 +109,7 @@ public final class Importer {
             if (folder.kind() == SourceFolder.Kind.SUBSCRIPTION) {
                 importSubscription(folder.name());
             } else if (folder.kind() == SourceFolder.Kind.PRESENT || !messages.isEmpty()) {
-                importFolder(folder, messages, selectUidValidity(folder, renamedFolders), matches);
+                importFolder(folder, messages, selectUidValidity(folder, renamedFolders), matches, clock);
                 folderCount++;
             }
         }
@@ -180,7 +177,11 @@ public final class Importer {
     }
 
     private void importFolder(
-            SourceFolder folder, List<SourceFolder.Message> messages, long uidValidity, Matches matches)
+            SourceFolder folder,
+            List<SourceFolder.Message> messages,
+            long uidValidity,
+            Matches matches,
+            UidValidityClock clock)
             throws IOException, InterruptedException {
         long reservedUidNext = folder.uidNext() + (folder.isExport() ? SKIPPED_UID_COUNT : 0);
         boolean renewsUids = folder.isExport() && exportedUids == ExportedUids.RENEW;
@@ -189,7 +190,7 @@ public final class Importer {
         try {
             created = canReserveUids
                     ? createFolder(folder, uidValidity, 0, reservedUidNext)
-                    : createRenumberedFolder(folder);
+                    : createRenumberedFolder(folder, clock);
             if (!canReserveUids && created.path("uid_validity").asLong() == uidValidity) {
                 // The destination is the exported folder itself, or got the same value from the clock.
                 created = createFolder(folder, uidValidity, 0, Math.min(reservedUidNext, FolderNames.MAX_IMPORTED_UID));
@@ -238,21 +239,12 @@ public final class Importer {
                 "already existed in another folder or with another status, and stayed there");
     }
 
-    /**
-     * Creates a folder with the destination's own UIDVALIDITY, which comes from the clock. If that is not above an exported
-     * value (RFC 9051 2.3.1.1), an unused folder gets a random higher one, so that two restores differ too.
-     */
-    private JsonNode createRenumberedFolder(SourceFolder folder) throws IOException, InterruptedException {
+    /** Creates a folder with a new UIDVALIDITY. A used folder keeps its own. */
+    private JsonNode createRenumberedFolder(SourceFolder folder, UidValidityClock clock)
+            throws IOException, InterruptedException {
         JsonNode created = createFolder(folder, 0, 0, 0);
-        long ownUidValidity = created.path("uid_validity").asLong();
-        boolean precedesExport = ownUidValidity < folder.uidValidity()
-                || (ownUidValidity == folder.uidValidity()
-                        && created.path("uid_next").asLong() < folder.uidNext());
-        long raisedUidValidity =
-                folder.uidValidity() + ThreadLocalRandom.current().nextInt(1, MAX_UID_VALIDITY_STEP);
-        return folder.isExport() && precedesExport && raisedUidValidity <= UidSet.MAX_UID
-                ? createFolder(folder, raisedUidValidity, 0, 0)
-                : created;
+        long uidValidity = folder.isExport() && folder.uidValidity() != 0 ? clock.allocateValue(folder, created) : 0;
+        return uidValidity != 0 && uidValidity <= UidSet.MAX_UID ? createFolder(folder, uidValidity, 0, 0) : created;
     }
 
     private void addWarning(SourceFolder folder, int messageCount, String text) {

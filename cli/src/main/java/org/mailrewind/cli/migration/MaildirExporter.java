@@ -260,8 +260,11 @@ public final class MaildirExporter {
                 .forEach(file -> existingFiles.put(
                         MaildirFormat.getBaseName(file.getFileName().toString()), file));
 
-        String uidListHeader = "3 V" + folder.path("uid_validity").asLong() + " N"
-                + folder.path("uid_next").asLong();
+        long uidValidity = folder.path("uid_validity").asLong();
+        long clockOffsetSeconds = UidValidityClock.computeOffsetSeconds(uidValidity);
+        // Dovecot keeps header fields that it does not know.
+        String uidListHeader = "3 V" + uidValidity + " N"
+                + folder.path("uid_next").asLong() + (clockOffsetSeconds == 0 ? "" : " O" + clockOffsetSeconds);
         Map<String, Long> uidsByBaseName = new LinkedHashMap<>();
         Map<Path, Instant> unusualDates = new LinkedHashMap<>();
         long missingCount = folder.path("message_count").asLong() - existingFiles.size();

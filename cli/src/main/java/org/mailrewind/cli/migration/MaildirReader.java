@@ -26,6 +26,7 @@ import org.mailrewind.model.FolderNames;
 public final class MaildirReader {
     private static final Pattern UID_LIST_HEADER =
             Pattern.compile("3(?=.* V(\\d{1,10}))(?=.* N(\\d{1,10})).*|1 (\\d{1,10}) (\\d{1,10})");
+    private static final Pattern CLOCK_OFFSET_FIELD = Pattern.compile(" O(\\d{1,10})");
     private static final Pattern UID_LIST_ENTRY = Pattern.compile("(\\d{1,10}) (?:(?:[^: ]\\S* )*:)?(.+)");
 
     /** What Java makes of a byte of a file name that the locale's encoding cannot decode. */
@@ -37,8 +38,8 @@ public final class MaildirReader {
         List<SourceFolder> listFolders() throws IOException;
     }
 
-    record UidList(long uidValidity, long uidNext, Map<String, Long> uidsByBaseName) {
-        static final UidList EMPTY = new UidList(0, 0, Map.of());
+    record UidList(long uidValidity, long uidNext, long clockOffsetSeconds, Map<String, Long> uidsByBaseName) {
+        static final UidList EMPTY = new UidList(0, 0, 0, Map.of());
     }
 
     private MaildirReader() {}
@@ -48,6 +49,7 @@ public final class MaildirReader {
      * repeated until two agree.
      */
     public static List<SourceFolder> readFolders(Path start) throws IOException {
+        MaildirTree.find(start).checkRootIsUnambiguous();
         return readUntilStable(() -> listFolders(start));
     }
 
@@ -56,7 +58,7 @@ public final class MaildirReader {
         MaildirTree tree = MaildirTree.find(start);
         String topName = tree.getFolderName(tree.top());
         String newTopName = FolderNames.validate(destination);
-        List<SourceFolder> folders = readFolders(start);
+        List<SourceFolder> folders = readUntilStable(() -> listFolders(start));
         if (newTopName.equals(topName)) {
             return folders;
         }
@@ -263,7 +265,9 @@ public final class MaildirReader {
                         uidList.uidNext(),
                         subscribed,
                         messages,
-                        List.copyOf(warnings));
+                        List.copyOf(warnings),
+                        uidList.clockOffsetSeconds(),
+                        false);
     }
 
     /**
@@ -327,7 +331,12 @@ public final class MaildirReader {
             uids.put(MaildirFormat.getBaseName(entry.group(2)), uid);
             uidNext = Math.max(uidNext, uid + 1);
         }
-        return new UidList(Long.parseLong(header.group(firstGroup)), uidNext, uids);
+        Matcher offset = CLOCK_OFFSET_FIELD.matcher(lines.getFirst());
+        return new UidList(
+                Long.parseLong(header.group(firstGroup)),
+                uidNext,
+                offset.find() ? Long.parseLong(offset.group(1)) : 0,
+                uids);
     }
 
     private static Matcher matchLine(Pattern pattern, Path file, List<String> lines, int index) throws IOException {

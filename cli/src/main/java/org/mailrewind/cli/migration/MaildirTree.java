@@ -53,6 +53,21 @@ record MaildirTree(Path root, Path top, List<Path> directories, List<Path> broke
         return top.equals(root);
     }
 
+    /** Refuses a root that no control file marks and that lies inside another Maildir, whose folder it may be. */
+    void checkRootIsUnambiguous() throws IOException {
+        if (hasRootFile(root)) {
+            return;
+        }
+        Path directory = root.toAbsolutePath().normalize();
+        for (Path ancestor = directory.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
+            if (Files.isDirectory(ancestor.resolve("cur"))
+                    || Files.isDirectory(ancestor.resolve(FolderNames.INBOX + "/cur"))) {
+                throw new IOException(root + " may be a whole Maildir or a folder of " + ancestor
+                        + "; add --folder INBOX if it is a Maildir, or --folder and its name");
+            }
+        }
+    }
+
     /** Returns the root of the Maildir of which {@code directory} is a folder, or null if it is a root itself. */
     private static @Nullable Path findEnclosingRoot(Path directory, int folderCount) {
         // Unlike the other conventional names, Mail is also a common name for a nested folder.

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uidValidity 0 if the source has no UIDs
  * @param messages those with a UID first, in ascending order
  * @param warnings what the source has and the import does not keep, or why an {@link Kind#UNREADABLE} folder is so
+ * @param clockOffsetSeconds what {@link UidValidityClock#computeOffsetSeconds} returned during the export
  * @param isExport whether {@code mailbox export} wrote the source
  */
 public record SourceFolder(
@@ -22,6 +23,7 @@ public record SourceFolder(
         boolean subscribed,
         List<Message> messages,
         List<String> warnings,
+        long clockOffsetSeconds,
         boolean isExport) {
     public SourceFolder(
             String name,
@@ -31,20 +33,22 @@ public record SourceFolder(
             boolean subscribed,
             List<Message> messages,
             List<String> warnings) {
-        this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, false);
+        this(name, kind, uidValidity, uidNext, subscribed, messages, warnings, 0, false);
     }
 
     /** Drops the UID counters, because no client knows the folder under {@code newName}. */
     SourceFolder withName(String newName) {
-        return new SourceFolder(newName, kind, 0, 0, subscribed, messages, warnings, isExport);
+        return new SourceFolder(newName, kind, 0, 0, subscribed, messages, warnings, 0, isExport);
     }
 
     SourceFolder withMessages(List<Message> newMessages, List<String> newWarnings) {
-        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, newMessages, newWarnings, isExport);
+        return new SourceFolder(
+                name, kind, uidValidity, uidNext, subscribed, newMessages, newWarnings, clockOffsetSeconds, isExport);
     }
 
     SourceFolder markAsExport() {
-        return new SourceFolder(name, kind, uidValidity, uidNext, subscribed, messages, warnings, true);
+        return new SourceFolder(
+                name, kind, uidValidity, uidNext, subscribed, messages, warnings, clockOffsetSeconds, true);
     }
 
     /** What the source has under the folder's name. */

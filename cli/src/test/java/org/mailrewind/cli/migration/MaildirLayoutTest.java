@@ -1,6 +1,7 @@
 package org.mailrewind.cli.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,8 @@ class MaildirLayoutTest {
             INBOX/cur/a Work/cur/b                          | Work          | ''  | Work
             INBOX/cur/a Work/cur/b                          | INBOX         | ''  | INBOX
             cur/a subscriptions Old/INBOX/cur/b             | Old           | ''  | Old/INBOX
-            INBOX/cur/a Maildir/cur/b                       | Maildir       | ''  | INBOX
+            INBOX/cur/a Maildir/cur/b                       | Maildir       | INBOX | INBOX
+            cur/a Work/cur/b Work/2020/cur/c                | Work          | Work | Work Work/2020
             .maildir/cur/a .maildir/maildirfolder           | .maildir      | ''  | INBOX
             mail/cur/a mail/maildirfolder                   | .             | ''  | INBOX
             .Mail/cur/a .Mail/maildirfolder                 | .Mail         | ''  | Mail
@@ -52,6 +54,16 @@ class MaildirLayoutTest {
                 : MaildirReader.readFolders(directory.resolve(start), destination);
 
         assertThat(folders).extracting(SourceFolder::name).containsExactly(expectedNames.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cur/a, Work", "cur/a, Work/2020", "INBOX/cur/a, Maildir"})
+    void unmarkedDirectoryInsideAMaildirNeedsAFolderName(String outerFile, String start) throws IOException {
+        createFile(outerFile);
+        createFile(start + "/cur/b");
+
+        assertThatThrownBy(() -> MaildirReader.readFolders(directory.resolve(start)))
+                .hasMessageContaining("--folder INBOX");
     }
 
     @Test
