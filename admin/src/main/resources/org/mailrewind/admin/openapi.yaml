@@ -624,6 +624,7 @@ components:
               imaps_port: {type: integer, description: Zero without this listener}
               smtp_port: {type: integer, description: Zero without this listener}
               lmtp_port: {type: integer, description: Zero without this listener}
+              socketmap_port: {type: integer, description: Zero without this listener}
               coordinator: {type: boolean, description: Holds a coordinator replica}
               replicas: {type: integer}
               leaders: {type: integer}

@@ -32,6 +32,7 @@ import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.smtp.SmtpDialect;
 import org.mailrewind.smtp.SmtpOptions;
 import org.mailrewind.smtp.SmtpServer;
+import org.mailrewind.smtp.SocketmapServer;
 
 /** Assembles a front-end. On stop it reports itself as not ready and lets the commands in progress finish. */
 final class FrontendNode {
@@ -76,6 +77,7 @@ final class FrontendNode {
                 case IMAP -> imap;
                 case SMTP -> smtp;
                 case LMTP -> lmtp;
+                case SOCKETMAP -> new SocketmapServer(shardClient, mail.hostname());
             };
             listeners.add(context.register(
                     Listener.bind(eventLoops, createListenerOptions(context, settings), protocol, context.registry)));
@@ -132,6 +134,7 @@ final class FrontendNode {
                 case "imaps" -> description.setImapsPort(port);
                 case "smtp" -> description.setSmtpPort(port);
                 case "lmtp" -> description.setLmtpPort(port);
+                case "socketmap" -> description.setSocketmapPort(port);
                 default -> {}
             }
         }

@@ -60,14 +60,11 @@ final class RecipientResolver {
 
     /** Tries the whole address and then the address without its {@code +tag}. The future never fails. */
     static CompletableFuture<Resolution> resolve(
-            ServerContext server, MailTransaction transaction, String envelopeAddress) {
-        RecipientResolver resolver = new RecipientResolver(
-                server.client(),
-                envelopeAddress,
-                transaction.createCheck(envelopeAddress).build());
+            MailboxClient client, String hostName, String envelopeAddress, CheckRecipient check) {
+        RecipientResolver resolver = new RecipientResolver(client, envelopeAddress, check);
         // RFC 5321 4.5.1 reserves "postmaster" without a domain.
         String address = envelopeAddress.equalsIgnoreCase("postmaster")
-                ? "postmaster@" + server.options().hostName()
+                ? "postmaster@" + hostName
                 : envelopeAddress.replace("\"", "").replace("\\", "");
         int tagStart = address.indexOf('+');
         int domainStart = address.lastIndexOf('@');

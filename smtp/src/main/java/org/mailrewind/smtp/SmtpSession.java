@@ -177,7 +177,11 @@ final class SmtpSession {
             if (current.getRecipients().size() == MAX_RECIPIENT_COUNT) {
                 return CompletableFuture.completedFuture(TOO_MANY_RECIPIENTS);
             }
-            return RecipientResolver.resolve(server, current, path.address());
+            return RecipientResolver.resolve(
+                    server.client(),
+                    server.options().hostName(),
+                    path.address(),
+                    current.createCheck(path.address()).build());
         } catch (CommandException e) {
             return CompletableFuture.completedFuture(new Refusal(e.getReply()));
         }

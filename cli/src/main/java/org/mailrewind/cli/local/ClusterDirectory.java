@@ -262,6 +262,9 @@ public record ClusterDirectory(Path path) {
                             .put("tls", "implicit");
                 }
             }
+            ports.getOptionalAddresses(number, frontendCount)
+                    .forEach((protocol, address) ->
+                            listeners.addObject().put("protocol", protocol).put("listen", address));
             writeNode(node, "frontend" + number);
         }
     }

@@ -34,7 +34,8 @@ public record ListenerSettings(
     public enum MailProtocol {
         IMAP,
         SMTP,
-        LMTP
+        LMTP,
+        SOCKETMAP
     }
 
     public TlsMode getTlsMode(boolean hasCertificate) {

@@ -73,7 +73,10 @@ class RelayGuideIT {
                 POSTFIX_PORT,
                 CLUSTER.getAddress("lmtp", 0),
                 RelayGuide.readCodeBlock("virtual_transport")
-                        .replace(":24", ":" + CLUSTER.getAddress("lmtp", 0).getPort()),
+                        .replace(":24", ":" + CLUSTER.getAddress("lmtp", 0).getPort())
+                        .replace(
+                                ":7024:",
+                                ":" + CLUSTER.getAddress("socketmap", 0).getPort() + ":"),
                 RelayGuide.readCodeBlock("smtpd_milters").replace(":11332", ":" + MILTER_PORT),
                 "smtpd_authorized_xclient_hosts = 127.0.0.1",
                 "default_transport = discard",
@@ -88,12 +91,24 @@ class RelayGuideIT {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Lunch"));
         CLUSTER.run("mailbox", "delete", user);
-        // The guide promises 5 s, and Postfix counts whole seconds.
-        Thread.sleep(Duration.ofSeconds(6));
 
         try (Transcript smtp = startTransaction(REMOTE_CLIENT, Emails.SENDER)) {
             assertThat(smtp.exchangeSmtp("RCPT TO:<" + user + ">")).startsWith("550");
             assertThat(smtp.exchangeSmtp("RCPT TO:<nobody@example.com>")).startsWith("550");
+        }
+    }
+
+    @Test
+    void aliasIsAcceptedAndFullMailboxIsDeferred() throws Exception {
+        String user = CLUSTER.createMailbox();
+        CLUSTER.run("alias", "add", "alias-" + user, user);
+        sendEmail(List.of("Alias-" + user.replace("@", "+tag@")), Emails.build(user, "Lunch"));
+        CLUSTER.run("mailbox", "set-quota", user, "1");
+
+        try (Transcript smtp = startTransaction(REMOTE_CLIENT, Emails.SENDER)) {
+            assertThat(smtp.exchangeSmtp("RCPT TO:<" + user + ">")).startsWith("451");
+            assertThat(smtp.exchangeSmtp("RCPT TO:<" + CLUSTER.createMailbox() + ">"))
+                    .startsWith("250");
         }
     }
 
