@@ -144,6 +144,12 @@ public final class HeaderField {
         return DateParser.parse(getStructuredValue().toString());
     }
 
+    /** Like {@link #parseDate}, for what follows the last semicolon if there is one, as in {@code Received}. */
+    public @Nullable OffsetDateTime parseTrailingDate() {
+        String value = getStructuredValue().toString();
+        return DateParser.parse(value.substring(value.lastIndexOf(';') + 1));
+    }
+
     /** Parses a value such as Content-Type or Content-Disposition. */
     public ParameterizedValue parseParameterizedValue() {
         return ParameterizedValue.parse(getStructuredValue());

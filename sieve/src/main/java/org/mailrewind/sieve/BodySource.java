@@ -13,8 +13,8 @@ interface BodySource extends ValueSource {
     record Raw() implements BodySource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
-            ByteBuffer email = evaluation.getWholeEmail().slice();
-            return evaluation.lacksBody(email)
+            ByteBuffer email = evaluation.getContent().getWholeEmail().slice();
+            return evaluation.getContent().lacksBody(email)
                     ? new ByteRange[0]
                     : new ByteRange[] {ByteRange.of(email.position(HeaderBlock.findEnd(email)))};
         }
@@ -25,10 +25,13 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getBodyParts(Text::isSearched)) {
+            for (MimePart part : evaluation.getContent().getBodyParts(Text::isSearched)) {
                 if (isSearched(part)) {
                     evaluation.addMemory(Evaluation.VALUE_OVERHEAD_BYTES);
-                    values.add(isHtml(part) ? part.decodeHtmlText(evaluation::addMemory) : evaluation.getText(part));
+                    values.add(
+                            isHtml(part)
+                                    ? part.decodeHtmlText(evaluation::addMemory)
+                                    : evaluation.getContent().getText(part));
                 }
             }
             return values.toArray(ByteRange[]::new);
@@ -48,13 +51,13 @@ interface BodySource extends ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
-            for (MimePart part : evaluation.getBodyParts(this::isSearched)) {
+            for (MimePart part : evaluation.getContent().getBodyParts(this::isSearched)) {
                 if (!isSearched(part)) {
                     continue;
                 }
                 evaluation.addMemory(2 * Evaluation.VALUE_OVERHEAD_BYTES);
                 switch (part.getKind()) {
-                    case LEAF -> values.add(evaluation.getText(part));
+                    case LEAF -> values.add(evaluation.getContent().getText(part));
                     case MESSAGE ->
                         values.add(ByteRange.of(part.getChildren().getFirst().getHeaderBytes()));
                     case MULTIPART -> {

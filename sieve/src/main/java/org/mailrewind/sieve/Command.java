@@ -8,6 +8,13 @@ import org.mailrewind.model.proto.FlagSet;
 
 /** A compiled control command or action. */
 sealed interface Command {
+    /** How a block has ended. */
+    enum ControlFlow {
+        CONTINUE,
+        RETURN,
+        STOP
+    }
+
     /** Runs the first branch whose condition holds; {@code else} has a constant condition. */
     record If(List<Branch> branches) implements Command {}
 
@@ -31,4 +38,13 @@ sealed interface Command {
             implements Command {}
 
     record SetVariable(String name, Function<Evaluation, String> value) implements Command {}
+
+    /** With {@code copy}, the implicit keep remains. */
+    record SendMail(Function<Evaluation, OutboundAction> action, boolean copy) implements Command {}
+
+    record Include(String name, boolean once, boolean optional) implements Command {}
+
+    record Return() implements Command {}
+
+    record DeclareGlobals(List<String> names) implements Command {}
 }

@@ -16,6 +16,8 @@ import org.mailrewind.sieve.Token.Kind;
 final class CommandCompiler {
     private final TokenReader reader;
     private final TestCompiler tests;
+    private final Set<String> includedNames = new HashSet<>();
+    private boolean hasOutboundAction;
 
     CommandCompiler(TokenReader reader, TestCompiler tests) {
         this.reader = reader;
@@ -32,6 +34,14 @@ final class CommandCompiler {
         List<Command> commands = compileCommands(0);
         reader.read(Kind.END, "a command");
         return commands;
+    }
+
+    Set<String> getIncludedNames() {
+        return Set.copyOf(includedNames);
+    }
+
+    boolean hasOutboundAction() {
+        return hasOutboundAction;
     }
 
     private List<Command> compileCommands(int depth) throws SieveSyntaxException {
@@ -76,13 +86,62 @@ final class CommandCompiler {
             case "removeflag" -> compileChangeFlags(name, FlagOperation.FLAG_OPERATION_REMOVE);
             case "require" -> throw name.createError("'require' must come before all other commands");
             case "elsif", "else" -> throw name.createError(name.describe() + " must follow an 'if' or 'elsif' block");
-            case "redirect", "reject", "ereject", "vacation", "notify" ->
-                throw name.createError(name.describe()
-                        + " is not supported, because Mailrewind sends no mail; use fileinto or discard");
+            case "redirect", "reject", "ereject", "vacation" -> {
+                hasOutboundAction = true;
+                yield OutboundCompiler.compileCommand(reader, name);
+            }
+            case "include" -> compileInclude(name);
+            case "global" -> compileGlobal(name);
+            case "return" -> {
+                reader.checkExtension(name, "include");
+                yield new Command.Return();
+            }
             default ->
-                throw name.createError("unknown command " + name.describe() + "; the commands are if, keep,"
-                        + " fileinto, discard, stop, set, setflag, addflag and removeflag");
+                throw name.createError(
+                        "unknown command " + name.describe() + "; the commands are if, keep, fileinto, discard, stop, "
+                                + (reader.getDialect() == Dialect.USER ? "redirect, reject, vacation, " : "")
+                                + (reader.getDialect() == Dialect.SITE_FILTER ? "" : "include, return, global, ")
+                                + "set, setflag, addflag and removeflag");
         };
+    }
+
+    private Command compileInclude(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, "include");
+        Set<String> tags = new HashSet<>();
+        while (reader.peek().kind() == Kind.TAG) {
+            Token tag = reader.read(Kind.TAG, "a tag");
+            if (!Set.of(":personal", ":global", ":once", ":optional").contains(tag.text())) {
+                throw tag.createError("'include' does not take " + tag.describe());
+            }
+            if (!tags.add(tag.text()) || tags.containsAll(List.of(":personal", ":global"))) {
+                throw tag.createError("'include' takes each tag once, and only one of :personal and :global");
+            }
+        }
+        Token script = reader.read(Kind.STRING, "a script name in quotes");
+        if (reader.hasVariables(List.of(script))) {
+            throw script.createError("the name of an included script must not contain a variable");
+        }
+        if (tags.contains(":global")) {
+            if (!tags.contains(":optional")) {
+                throw script.createError("this server has no global scripts; store " + script.describe()
+                        + " in the mailbox, and remove :global");
+            }
+            return new Command.If(List.of());
+        }
+        includedNames.add(script.text());
+        return new Command.Include(script.text(), tags.contains(":once"), tags.contains(":optional"));
+    }
+
+    private Command compileGlobal(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, "include");
+        List<String> variables = new ArrayList<>();
+        for (Token variable : reader.readStringList("a variable name in quotes")) {
+            variables.add(reader.declareVariable(variable));
+            if (variables.getLast().startsWith(Variables.GLOBAL_PREFIX)) {
+                throw variable.createError("'global' takes names without a namespace, found " + variable.describe());
+            }
+        }
+        return new Command.DeclareGlobals(List.copyOf(variables));
     }
 
     private Command compileFileInto(Token name) throws SieveSyntaxException {

@@ -1,30 +1,22 @@
 package org.mailrewind.sieve;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.mime.HeaderIndex;
-import org.mailrewind.mime.MimePart;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.FlagSet;
 
 /** One run of a script over one email. Whatever the tests read is computed on first use and then cached. */
 final class Evaluation {
-    private static final List<SieveTarget> KEEP_IN_INBOX =
-            List.of(new SieveTarget(FolderNames.INBOX, List.of(), false));
-
     /** A cached value's objects and its references, without its bytes. */
     static final int VALUE_OVERHEAD_BYTES = 80;
 
@@ -44,16 +36,26 @@ final class Evaluation {
     private final boolean[] searchesDone;
     private @Nullable HeaderIndex headers;
     private @Nullable Variables variables;
-    private @Nullable AbridgedEmail abridged;
-    private @Nullable ByteBuffer wholeEmail;
-    private @Nullable List<MimePart> wholeParts;
-    private @Nullable Map<MimePart, ByteRange> textsByPart;
+    private @Nullable EmailContent content;
 
-    private final List<SieveTarget> targets = new ArrayList<>(1);
-    private FlagSet flags = Flags.NONE;
-    private boolean implicitKeep = true;
+    private final ActionList actions;
+    private final @Nullable UserRun userRun;
 
-    Evaluation(ScanPlan plan, SieveInput input, DecodingVersion version, LongConsumer memory) {
+    /** @param userRun null for the site filter */
+    Evaluation(
+            ScanPlan plan, SieveInput input, DecodingVersion version, LongConsumer memory, @Nullable UserRun userRun) {
+        this(plan, input, version, memory, userRun, new ActionList());
+    }
+
+    private Evaluation(
+            ScanPlan plan,
+            SieveInput input,
+            DecodingVersion version,
+            LongConsumer memory,
+            @Nullable UserRun userRun,
+            ActionList actions) {
+        this.userRun = userRun;
+        this.actions = actions;
         this.version = version;
         this.plan = plan;
         this.input = input;
@@ -63,95 +65,98 @@ final class Evaluation {
         searchesDone = new boolean[searchResults.length];
     }
 
-    List<SieveTarget> computeVerdict(List<Command> script) {
+    ScriptResult computeResult(List<Command> script) {
         addMemory((long) Math.min(input.headers().remaining(), SieveScript.MAX_HEADER_BYTES) * MEMORY_PER_HEADER_BYTE);
         try {
             runBlock(script);
         } catch (SieveRuntimeException e) {
-            return KEEP_IN_INBOX;
+            return ActionList.createErrorResult(String.valueOf(e.getMessage()));
         } finally {
-            if (headers != null) {
-                headers.clear();
-            }
+            releaseHeaders();
         }
-        if (implicitKeep) {
-            if (targets.isEmpty() && flags.equals(Flags.NONE)) {
-                return KEEP_IN_INBOX;
-            }
-            addTarget(FolderNames.INBOX, flags, false);
-        }
-        // A runtime error: RFC 5228 2.10.6 cancels the script's actions and keeps the email.
-        return targets.size() > SieveScript.MAX_TARGET_COUNT || targets.stream().anyMatch(Evaluation::hasExcessKeywords)
-                ? KEEP_IN_INBOX
-                : List.copyOf(targets);
+        return actions.buildResult();
     }
 
-    private static boolean hasExcessKeywords(SieveTarget target) {
-        return target.flags().size() > Flags.MAX_KEYWORD_COUNT
-                && target.flags().stream().filter(Flags::isValidKeyword).count() > Flags.MAX_KEYWORD_COUNT;
+    Command.ControlFlow runIncludedScript(UserScript script) {
+        // A thread has one header index, which getHeaders fills again afterwards.
+        releaseHeaders();
+        Evaluation included = new Evaluation(script.getPlan(), input, version, this::addMemory, userRun, actions);
+        included.content = getContent();
+        try {
+            return included.runBlock(script.getCommands());
+        } finally {
+            included.releaseHeaders();
+        }
     }
 
-    /** Returns false once the script has stopped. */
-    private boolean runBlock(List<Command> block) {
-        for (int index = 0; index < block.size(); index++) {
+    private void releaseHeaders() {
+        if (headers != null) {
+            headers.clear();
+            headers = null;
+        }
+    }
+
+    private Command.ControlFlow runBlock(List<Command> block) {
+        Command.ControlFlow flow = Command.ControlFlow.CONTINUE;
+        for (int index = 0; index < block.size() && flow == Command.ControlFlow.CONTINUE; index++) {
             switch (block.get(index)) {
-                case Command.If conditional -> {
-                    if (!runFirstMatchingBranch(conditional.branches())) {
-                        return false;
+                case Command.If conditional -> flow = runFirstMatchingBranch(conditional.branches());
+                case Command.FileInto action -> {
+                    actions.addTarget(
+                            action.folder().apply(this), action.flags().apply(this), action.create());
+                    if (!action.copy()) {
+                        actions.cancelImplicitKeep();
                     }
                 }
-                case Command.FileInto action -> {
-                    addTarget(action.folder().apply(this), action.flags().apply(this), action.create());
-                    implicitKeep &= action.copy();
+                case Command.SendMail action -> {
+                    actions.addOutboundAction(action.action().apply(this));
+                    if (!action.copy()) {
+                        actions.cancelImplicitKeep();
+                    }
                 }
                 case Command.ChangeFlags action -> changeFlags(action);
                 case Command.SetVariable action ->
                     getVariables().setValue(action.name(), action.value().apply(this));
-                case Command.Discard _ -> implicitKeep = false;
-                case Command.Stop _ -> {
-                    return false;
-                }
+                case Command.DeclareGlobals declaration -> getVariables().declareGlobals(declaration.names());
+                case Command.Include include -> flow = getUserRun().runInclude(include, this);
+                case Command.Discard _ -> actions.cancelImplicitKeep();
+                case Command.Return _ -> flow = Command.ControlFlow.RETURN;
+                case Command.Stop _ -> flow = Command.ControlFlow.STOP;
             }
         }
-        return true;
+        return flow;
     }
 
     private void changeFlags(Command.ChangeFlags action) {
         String variable = action.variable();
         FlagSet changed = Flags.apply(
-                variable == null ? flags : getVariables().getFlags(variable),
+                variable == null ? actions.getFlags() : getVariables().getFlags(variable),
                 action.operation(),
                 action.flags().apply(this));
         if (variable == null) {
-            flags = changed;
+            actions.setFlags(changed);
         } else {
             getVariables().setValue(variable, String.join(" ", Flags.toNames(changed)));
         }
     }
 
-    private boolean runFirstMatchingBranch(List<Command.Branch> branches) {
+    private Command.ControlFlow runFirstMatchingBranch(List<Command.Branch> branches) {
         for (int index = 0; index < branches.size(); index++) {
             if (branches.get(index).condition().holds(this)) {
                 return runBlock(branches.get(index).block());
             }
         }
-        return true;
+        return Command.ControlFlow.CONTINUE;
     }
 
-    /** A folder that is named again keeps its index and takes the later flags (RFC 5232 section 3). */
-    private void addTarget(String folder, FlagSet targetFlags, boolean create) {
-        List<String> flagNames = Flags.isEmpty(targetFlags) ? List.of() : List.copyOf(Flags.toNames(targetFlags));
-        for (int index = 0; index < targets.size(); index++) {
-            if (targets.get(index).folder().equals(folder)) {
-                targets.set(
-                        index,
-                        new SieveTarget(
-                                folder, flagNames, create || targets.get(index).create()));
-                return;
-            }
-        }
-        if (targets.size() <= SieveScript.MAX_TARGET_COUNT) {
-            targets.add(new SieveTarget(folder, flagNames, create));
+    UserRun getUserRun() {
+        return Objects.requireNonNull(userRun, "only a user's script can read the time or include another");
+    }
+
+    /** Counts a comparison towards {@link UserScript#MAX_MATCH_STEP_COUNT} before it is made. */
+    void addMatchSteps(ByteRange value, long stepsPerByte) {
+        if (userRun != null) {
+            userRun.addMatchSteps((value.getLength() + 1L) * stepsPerByte);
         }
     }
 
@@ -170,12 +175,12 @@ final class Evaluation {
     }
 
     FlagSet getFlags() {
-        return flags;
+        return actions.getFlags();
     }
 
     Variables getVariables() {
         if (variables == null) {
-            variables = new Variables();
+            variables = new Variables(userRun == null ? Map.of() : userRun.getGlobalValues());
         }
         return variables;
     }
@@ -190,11 +195,18 @@ final class Evaluation {
 
     /** Finds fields that have no slot. {@link ScanPlan#mayReadField} must hold for {@code names}. */
     Stream<HeaderField> streamFields(List<String> names) {
+        if (userRun != null) {
+            userRun.addMatchSteps((long) names.size() * HeaderBlock.findEnd(input.headers()));
+        }
         return names.stream().flatMap(getHeaderBlock()::streamFields);
     }
 
     Stream<ByteRange> decodeFields(List<String> names) {
-        return streamFields(names).map(field -> trimDecodedValue(field.decodeValue(version)));
+        return streamFields(names).map(this::decodeField);
+    }
+
+    ByteRange decodeField(HeaderField field) {
+        return trimDecodedValue(field.decodeValue(version));
     }
 
     /** RFC 5228 5.7 ignores surrounding whitespace, which an encoded word can hold too. */
@@ -210,11 +222,6 @@ final class Evaluation {
         return version.isAtLeast(DecodingVersion.RELEASE_0_3);
     }
 
-    /** RFC 5173 section 4: no body test holds for an email without the blank line after its header. */
-    boolean lacksBody(ByteBuffer email) {
-        return hasVersion3() && !HeaderBlock.hasBody(email);
-    }
-
     private HeaderBlock getHeaderBlock() {
         ByteBuffer block = input.headers();
         return HeaderBlock.of(
@@ -223,66 +230,11 @@ final class Evaluation {
                         : block);
     }
 
-    ByteBuffer getWholeEmail() {
-        if (wholeEmail == null) {
-            addMemoryForEmail();
-            wholeEmail = input.email().readWhole();
+    EmailContent getContent() {
+        if (content == null) {
+            content = new EmailContent(input, version, this::addMemory);
         }
-        return wholeEmail;
-    }
-
-    private List<MimePart> getWholeParts() {
-        if (wholeParts == null) {
-            wholeParts = parseEmail(getWholeEmail()).flatten();
-        }
-        return wholeParts;
-    }
-
-    /** Returns the email's MIME parts. Only the leaves for which {@code isNeeded} is true are sure to have their bodies. */
-    List<MimePart> getBodyParts(Predicate<MimePart> isNeeded) {
-        List<MimePart> parts = getParts(isNeeded);
-        return lacksBody(parts.getFirst().getHeaderBytes()) ? List.of() : parts;
-    }
-
-    private List<MimePart> getParts(Predicate<MimePart> isNeeded) {
-        if (wholeParts != null) {
-            return wholeParts;
-        }
-        if (abridged != null) {
-            return abridged.isCompleteFor(isNeeded) ? abridged.getParts() : getWholeParts();
-        }
-        long startBytes = memoryBytes;
-        if (tryReadAbridged(isNeeded)) {
-            return getParts(isNeeded);
-        }
-        addMemory(startBytes - memoryBytes);
-        return getWholeParts();
-    }
-
-    /** Keeps the abridged email only if it has the needed parts. */
-    private boolean tryReadAbridged(Predicate<MimePart> isNeeded) {
-        addMemoryForEmail();
-        AbridgedEmail email = input.email().readAbridged(this::parseEmail);
-        abridged = email.isCompleteFor(isNeeded) ? email : null;
-        return abridged != null;
-    }
-
-    /** The buffer is copied whenever it grows. */
-    private void addMemoryForEmail() {
-        addMemory(2 * input.sizeBytes());
-        addMemory(-input.sizeBytes());
-    }
-
-    private MimePart parseEmail(ByteBuffer email) {
-        return MimePart.parseMetered(email, version, this::addMemory);
-    }
-
-    /** Body transforms that select the same part share one copy of its text. */
-    ByteRange getText(MimePart part) {
-        if (textsByPart == null) {
-            textsByPart = new HashMap<>();
-        }
-        return textsByPart.computeIfAbsent(part, key -> key.decodeText(this::addMemory));
+        return content;
     }
 
     ByteRange[] getValues(int sourceId) {
@@ -298,7 +250,11 @@ final class Evaluation {
     long runSearch(int searchId) {
         if (!searchesDone[searchId]) {
             ScanPlan.Search search = plan.getSearches().get(searchId);
-            searchResults[searchId] = search.automaton().search(getValues(search.sourceId()));
+            ByteRange[] values = getValues(search.sourceId());
+            for (ByteRange value : values) {
+                addMatchSteps(value, 1);
+            }
+            searchResults[searchId] = search.automaton().search(values);
             searchesDone[searchId] = true;
         }
         return searchResults[searchId];

@@ -33,25 +33,41 @@ interface KeyMatcher {
             List<RegexPattern> patterns = keys.stream()
                     .map(key -> new RegexPattern(key, options.getCollation(), isStored, memory))
                     .toList();
-            return (values, evaluation) -> values.anyMatch(
-                    value -> patterns.stream().anyMatch(pattern -> pattern.matches(value, evaluation::addMemory)));
+            return (values, evaluation) ->
+                    values.anyMatch(value -> patterns.stream().anyMatch(pattern -> {
+                        evaluation.addMatchSteps(value, pattern.getInstructionCount());
+                        return pattern.matches(value, evaluation::addMemory);
+                    }));
         }
         keys.forEach(key -> memory.accept(WildcardPattern.estimateSizeBytes(key)));
         Predicate<ByteRange> matcher = Conditions.createMatcher(options, keys);
+        long stepsPerByte = options.getMatchType() == MatchType.IS
+                ? 1
+                : keys.stream().mapToLong(WildcardPattern::countStepsPerByte).sum();
         return options.getMatchType() == MatchType.COUNT
                 ? (values, _) -> matcher.test(ByteRange.of(Long.toString(values.count())))
-                : (values, _) -> values.anyMatch(matcher);
+                : (values, evaluation) -> values.anyMatch(value -> {
+                    evaluation.addMatchSteps(value, stepsPerByte);
+                    return matcher.test(value);
+                });
     }
 
     private static BiFunction<ByteRange, Evaluation, @Nullable List<String>> compilePattern(
             MatchOptions options, String key, boolean isStored, LongConsumer memory) {
         if (options.getMatchType() == MatchType.REGEX) {
             RegexPattern pattern = new RegexPattern(key, options.getCollation(), isStored, memory);
-            return (value, evaluation) -> pattern.findCaptures(value, evaluation::addMemory);
+            return (value, evaluation) -> {
+                evaluation.addMatchSteps(value, pattern.getInstructionCount());
+                return pattern.findCaptures(value, evaluation::addMemory);
+            };
         }
         memory.accept(WildcardPattern.estimateSizeBytes(key));
         WildcardPattern pattern = new WildcardPattern(key, options.getCollation());
-        return (value, _) -> pattern.findCaptures(value);
+        long stepsPerByte = WildcardPattern.countStepsPerByte(key);
+        return (value, evaluation) -> {
+            evaluation.addMatchSteps(value, stepsPerByte);
+            return pattern.findCaptures(value);
+        };
     }
 
     private static KeyMatcher createCapturing(

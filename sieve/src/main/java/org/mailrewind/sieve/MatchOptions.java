@@ -1,10 +1,16 @@
 package org.mailrewind.sieve;
 
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.HeaderField;
 import org.mailrewind.sieve.Token.Kind;
 
 /** The tagged arguments of a test that compares strings (RFC 5228 2.7), with their defaults. */
@@ -27,6 +33,9 @@ final class MatchOptions {
     private Collation collation = Collation.ASCII_CASEMAP;
     private AddressPart addressPart = AddressPart.ALL;
     private boolean percent;
+    private long fieldIndex;
+    private boolean countsFromLast;
+    private @Nullable Function<Evaluation, ZoneOffset> zone = _ -> ZoneOffset.UTC;
     private ValueSource bodySource = new BodySource.Text();
 
     /** Reads the tags that follow the name of {@code test}. */
@@ -38,6 +47,9 @@ final class MatchOptions {
             if (!givenOptions.add(option)) {
                 throw tag.createError(test.describe() + " takes only one " + option);
             }
+        }
+        if (countsFromLast && !hasFieldIndex()) {
+            throw test.createError("':last' needs ':index'");
         }
         if (collation == Collation.ASCII_NUMERIC && (matchType == MatchType.CONTAINS || matchType.hasCaptures())) {
             throw test.createError("the comparator i;ascii-numeric works only with :is, :value and :count");
@@ -84,9 +96,41 @@ final class MatchOptions {
                     return "':percent'";
                 }
             }
+            case ":index", ":last" -> {
+                if (Set.of("header", "address", "date").contains(test.text())) {
+                    reader.checkExtension(tag, "index");
+                    if (tag.text().equals(":last")) {
+                        countsFromLast = true;
+                    } else {
+                        fieldIndex = readFieldIndex(reader);
+                    }
+                    return tag.describe();
+                }
+            }
+            case ":zone" -> {
+                if (test.text().equals("date") || test.text().equals("currentdate")) {
+                    zone = reader.readArgument("a time zone such as \"+0100\"", DatePart::parseZone);
+                    return "time zone";
+                }
+            }
+            case ":originalzone" -> {
+                if (test.text().equals("date")) {
+                    zone = null;
+                    return "time zone";
+                }
+            }
             default -> {}
         }
         throw tag.createError(test.describe() + " does not take " + tag.describe());
+    }
+
+    private static long readFieldIndex(TokenReader reader) throws SieveSyntaxException {
+        Token number = reader.read(Kind.NUMBER, "a field's index");
+        long index = Long.parseLong(number.text());
+        if (index == 0) {
+            throw number.createError("the first field has the index 1");
+        }
+        return index;
     }
 
     private static IntPredicate parseRelation(Token relation) throws SieveSyntaxException {
@@ -150,5 +194,25 @@ final class MatchOptions {
 
     ValueSource getBodySource() {
         return bodySource;
+    }
+
+    boolean hasFieldIndex() {
+        return fieldIndex > 0;
+    }
+
+    /** Returns the fields named {@code names}, or with {@code :index} at most one of them (RFC 5260 section 6). */
+    Stream<HeaderField> selectFields(Evaluation evaluation, List<String> names) {
+        if (!hasFieldIndex()) {
+            return evaluation.streamFields(names);
+        }
+        long skipCount = countsFromLast ? evaluation.streamFields(names).count() - fieldIndex : fieldIndex - 1;
+        return skipCount < 0
+                ? Stream.empty()
+                : evaluation.streamFields(names).skip(skipCount).limit(1);
+    }
+
+    /** The default zone is UTC, so that every node gets the same result. */
+    OffsetDateTime convertZone(Evaluation evaluation, OffsetDateTime date) {
+        return zone == null ? date : date.withOffsetSameInstant(zone.apply(evaluation));
     }
 }

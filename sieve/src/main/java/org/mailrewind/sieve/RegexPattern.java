@@ -40,6 +40,7 @@ final class RegexPattern {
     }
 
     private final Pattern pattern;
+    private final long instructionCount;
     private final long searchBytes;
 
     /**
@@ -52,7 +53,6 @@ final class RegexPattern {
         memory.accept(KEY_OVERHEAD_BYTES
                 + (long) key.length() * BYTES_PER_KEY_CHARACTER
                 + countUnicodeClasses(key) * UNICODE_CLASS_BYTES);
-        long instructionCount;
         int caseFlag = collation == Collation.ASCII_CASEMAP ? Pattern.CASE_INSENSITIVE : 0;
         try {
             // checkSize reads some keys differently from the library, so it is no bound for a hostile one.
@@ -63,6 +63,10 @@ final class RegexPattern {
             throw new IllegalArgumentException("invalid regular expression: " + e.getDescription(), e);
         }
         searchBytes = instructionCount * (BYTES_PER_INSTRUCTION + (long) pattern.groupCount() * SEARCH_BYTES_PER_GROUP);
+    }
+
+    long getInstructionCount() {
+        return instructionCount;
     }
 
     boolean matches(ByteRange value, LongConsumer memory) {

@@ -91,6 +91,7 @@ final class ScanPlan {
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private final Set<String> unindexedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         private final LongConsumer memory;
+        private long memoryBytes;
         private boolean isNewScript;
         private int bodyTestCount;
         private long substringBytes;
@@ -106,6 +107,11 @@ final class ScanPlan {
 
         void addMemory(long sizeBytes) {
             memory.accept(sizeBytes);
+            memoryBytes += sizeBytes;
+        }
+
+        long getMemoryBytes() {
+            return memoryBytes;
         }
 
         int addHeader(String lowerCaseName) {

@@ -42,7 +42,7 @@ public final class SieveScript {
     public static final int MAX_COMPILED_BYTES = 64 << 20;
 
     /** The tokens, commands and tests of a script, without their keys. */
-    private static final int MEMORY_PER_SOURCE_CHARACTER = 64;
+    static final int MEMORY_PER_SOURCE_CHARACTER = 64;
 
     private final List<Command> commands;
     private final ScanPlan plan;
@@ -72,7 +72,7 @@ public final class SieveScript {
 
     /** Compiles a script that has been accepted before, or reports its first error, unsupported feature or exceeded limit. */
     public static SieveScript compile(String source) throws SieveSyntaxException {
-        return compile(openReader(source), new ScanPlan.Builder(_ -> {}));
+        return compile(openReader(source, Dialect.SITE_FILTER), new ScanPlan.Builder(_ -> {}));
     }
 
     /**
@@ -81,21 +81,21 @@ public final class SieveScript {
      * @param memory gets an upper bound of the size of each part of the result before it is allocated, and may throw
      */
     public static SieveScript compileNew(String source, LongConsumer memory) throws SieveSyntaxException {
-        return compileWithinLimit(source, memory, SieveScript::compile);
+        return compileWithinLimit(source, Dialect.SITE_FILTER, memory, SieveScript::compile);
     }
 
     /** Like {@link #compileNew}, for {@link #compileTest}. */
     public static SieveScript compileNewTest(String source, LongConsumer memory) throws SieveSyntaxException {
-        return compileWithinLimit(source, memory, SieveScript::compileTest);
+        return compileWithinLimit(source, Dialect.SITE_FILTER, memory, SieveScript::compileTest);
     }
 
-    private interface Compiler {
-        SieveScript compile(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException;
+    interface Compiler<T> {
+        T compile(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException;
     }
 
-    private static SieveScript compileWithinLimit(String source, LongConsumer memory, Compiler compiler)
+    static <T> T compileWithinLimit(String source, Dialect dialect, LongConsumer memory, Compiler<T> compiler)
             throws SieveSyntaxException {
-        TokenReader reader = openReader(source);
+        TokenReader reader = openReader(source, dialect);
         long[] compiledBytes = {0};
         ScanPlan.Builder plan = new ScanPlan.Builder(sizeBytes -> {
             compiledBytes[0] += sizeBytes;
@@ -121,7 +121,7 @@ public final class SieveScript {
 
     /** Compiles one test, which needs no {@code require}, to a script that discards an email unless the test holds. */
     public static SieveScript compileTest(String source) throws SieveSyntaxException {
-        return compileTest(openReader(source), new ScanPlan.Builder(_ -> {}));
+        return compileTest(openReader(source, Dialect.SITE_FILTER), new ScanPlan.Builder(_ -> {}));
     }
 
     private static SieveScript compileTest(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
@@ -139,13 +139,13 @@ public final class SieveScript {
         return script;
     }
 
-    private static TokenReader openReader(String source) throws SieveSyntaxException {
+    static TokenReader openReader(String source, Dialect dialect) throws SieveSyntaxException {
         int sizeBytes = source.getBytes(UTF_8).length;
         if (sizeBytes > MAX_SOURCE_BYTES) {
             throw new SieveSyntaxException(
                     1, 1, "the script has " + sizeBytes + " bytes; the limit is " + MAX_SOURCE_BYTES);
         }
-        return new TokenReader(source);
+        return new TokenReader(source, dialect);
     }
 
     /** Returns this script as that version evaluates it. A compiled script has the latest one. */
@@ -217,6 +217,8 @@ public final class SieveScript {
      *     each release as a negative size. Its exceptions propagate.
      */
     public List<SieveTarget> evaluate(SieveInput input, LongConsumer memory) {
-        return new Evaluation(plan, input, version, memory).computeVerdict(commands);
+        return new Evaluation(plan, input, version, memory, null)
+                .computeResult(commands)
+                .targets();
     }
 }

@@ -59,7 +59,7 @@ final class SyntaxTree {
     private int leafCount;
 
     SyntaxTree(String source) throws SieveSyntaxException {
-        reader = new TokenReader(source);
+        reader = new TokenReader(source, Dialect.SITE_FILTER);
         while (reader.accept(Kind.IDENTIFIER, "require")) {
             for (Token extension : reader.readStringList("an extension name in quotes")) {
                 isPure &= PURE_EXTENSIONS.contains(extension.text());

@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,13 +12,19 @@ import java.util.regex.Pattern;
 final class Template {
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{(?:([A-Za-z_]\\w*+)|0*(\\d{1,9}))}");
 
+    private static final Pattern REFERENCE_WITH_NAMESPACE =
+            Pattern.compile("\\$\\{(?:((?i:global\\.)?[A-Za-z_]\\w*+)|0*(\\d{1,9}))}");
+
     /** Literal text and lower-case variable names in turn, starting and ending with text. */
     private final List<String> parts = new ArrayList<>();
 
-    /** @param expands whether the script has required {@code variables}; otherwise {@code text} is literal */
-    Template(String text, boolean expands) {
+    /**
+     * @param expands whether the script has required {@code variables}; otherwise {@code text} is literal
+     * @param hasGlobals whether it has required {@code include}, which adds {@code ${global.name}}
+     */
+    Template(String text, boolean expands, boolean hasGlobals) {
         int literalStart = 0;
-        Matcher reference = REFERENCE.matcher(text);
+        Matcher reference = (hasGlobals ? REFERENCE_WITH_NAMESPACE : REFERENCE).matcher(text);
         while (expands && reference.find()) {
             parts.add(text.substring(literalStart, reference.start()));
             parts.add(reference.group(reference.group(1) != null ? 1 : 2).toLowerCase(Locale.ROOT));
@@ -38,7 +45,7 @@ final class Template {
             List<Template> templates, Token location, Function<List<String>, T> parser) throws SieveSyntaxException {
         if (areConstant(templates)) {
             try {
-                T constant = parser.apply(expandAll(templates, new Variables()));
+                T constant = parser.apply(expandAll(templates, new Variables(Map.of())));
                 return _ -> constant;
             } catch (IllegalArgumentException e) {
                 throw location.createError(String.valueOf(e.getMessage()));

@@ -1,5 +1,8 @@
 package org.mailrewind.sieve;
 
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +49,7 @@ final class TestCompiler {
             case "body" -> compileBody(name);
             case "hasflag" -> compileHasFlag(name);
             case "string" -> compileString(name);
+            case "date", "currentdate" -> compileDate(name);
             case "spamtest" -> compileSpamTest(name);
             case "duplicate" -> {
                 reader.checkExtension(name, "duplicate");
@@ -54,6 +58,7 @@ final class TestCompiler {
             default ->
                 throw name.createError("unknown test " + name.describe() + "; the tests are header, address, envelope,"
                         + " body, exists, size, hasflag, mailboxexists, string, spamtest, duplicate, allof, anyof,"
+                        + (reader.getDialect() == Dialect.SITE_FILTER ? "" : " date, currentdate,")
                         + " not, true and false");
         };
     }
@@ -113,16 +118,16 @@ final class TestCompiler {
         MatchOptions options = new MatchOptions(reader, name);
         boolean readsText = name.text().equals("header");
         List<Token> fields = reader.readStringList("a header name in quotes");
-        if (reader.hasVariables(fields)) {
+        if (reader.hasVariables(fields) || options.hasFieldIndex()) {
             Function<Evaluation, List<String>> names = bindFieldNames(fields);
             return compileComparison(
                     readsText
-                            ? evaluation -> evaluation.decodeFields(names.apply(evaluation))
+                            ? evaluation -> options.selectFields(evaluation, names.apply(evaluation))
+                                    .map(evaluation::decodeField)
                             : evaluation -> ValueSource.extractParts(
                                     evaluation,
                                     options.getAddressPart(),
-                                    evaluation
-                                            .streamFields(names.apply(evaluation))
+                                    options.selectFields(evaluation, names.apply(evaluation))
                                             .flatMap(HeaderField::parseMailboxes)),
                     options);
         }
@@ -135,6 +140,28 @@ final class TestCompiler {
                             : new ValueSource.HeaderAddresses(slot, options.getAddressPart()));
         }
         return compileKeys(sources, options);
+    }
+
+    private Condition compileDate(Token name) throws SieveSyntaxException {
+        reader.checkExtension(name, "date");
+        MatchOptions options = new MatchOptions(reader, name);
+        Function<Evaluation, Stream<OffsetDateTime>> dates;
+        if (name.text().equals("date")) {
+            Function<Evaluation, List<String>> names =
+                    bindFieldNames(List.of(reader.read(Kind.STRING, "a header name in quotes")));
+            dates = evaluation -> options.selectFields(evaluation, names.apply(evaluation))
+                    .limit(1)
+                    .flatMap(field -> Stream.ofNullable(field.parseTrailingDate()));
+        } else {
+            dates = evaluation -> Stream.of(
+                    Instant.ofEpochMilli(evaluation.getUserRun().getTimeMs()).atOffset(ZoneOffset.UTC));
+        }
+        Function<Evaluation, DatePart> part = reader.readArgument("a date part in quotes", DatePart::parseName);
+        return compileComparison(
+                evaluation -> dates.apply(evaluation)
+                        .map(date ->
+                                ByteRange.of(part.apply(evaluation).formatDate(options.convertZone(evaluation, date)))),
+                options);
     }
 
     private Condition compileEnvelope(Token name) throws SieveSyntaxException {
@@ -228,15 +255,26 @@ final class TestCompiler {
     }
 
     private Function<Evaluation, List<String>> bindFieldNames(List<Token> fields) throws SieveSyntaxException {
-        plan.markComputesHeaderName();
+        if (reader.hasVariables(fields)) {
+            plan.markComputesHeaderName();
+        } else {
+            for (Token field : fields) {
+                checkHeaderName(field);
+            }
+            plan.addUnindexedHeaders(fields.stream().map(Token::text).toList());
+        }
         return reader.bindParser(fields, names -> names);
     }
 
-    private int addHeaderSlot(Token name) throws SieveSyntaxException {
+    private static void checkHeaderName(Token name) throws SieveSyntaxException {
         if (!name.text().matches("[!-9;-~]+")) {
             throw name.createError("invalid header name " + name.describe()
                     + "; a name has only printable ASCII characters, without spaces or a colon");
         }
+    }
+
+    private int addHeaderSlot(Token name) throws SieveSyntaxException {
+        checkHeaderName(name);
         return plan.addHeader(name.text().toLowerCase(Locale.ROOT));
     }
 
@@ -250,7 +288,10 @@ final class TestCompiler {
         boolean captures = reader.hasExtension("variables")
                 && options.getMatchType().hasCaptures()
                 && !(sources.getFirst() instanceof BodySource);
-        if (captures || reader.hasVariables(keys) || options.getMatchType() == MatchType.REGEX) {
+        // Only a KeyMatcher counts its steps towards a user's limit.
+        boolean isMetered = reader.getDialect() != Dialect.SITE_FILTER
+                && (options.getMatchType() == MatchType.MATCHES || options.getMatchType() == MatchType.VALUE);
+        if (captures || isMetered || reader.hasVariables(keys) || options.getMatchType() == MatchType.REGEX) {
             List<Integer> sourceIds = sources.stream().map(plan::addSource).toList();
             return compareValues(
                     evaluation -> sourceIds.stream().flatMap(id -> Arrays.stream(evaluation.getValues(id))),

@@ -12,32 +12,20 @@ import org.mailrewind.sieve.Token.Kind;
 
 /** Reads the grammar elements that commands and tests share, and tracks the script's {@code require} list. */
 final class TokenReader {
-    private static final List<String> SUPPORTED_EXTENSIONS = List.of(
-            "body",
-            "comparator-i;ascii-casemap",
-            "comparator-i;ascii-numeric",
-            "comparator-i;octet",
-            "copy",
-            "duplicate",
-            "envelope",
-            "fileinto",
-            "imap4flags",
-            "mailbox",
-            "regex",
-            "relational",
-            "spamtest",
-            "spamtestplus",
-            "subaddress",
-            "variables");
-
     private final Lexer lexer;
+    private final Dialect dialect;
     private final Set<String> extensions = new HashSet<>();
     private final Set<String> variableNames = new HashSet<>();
     private Token next;
 
-    TokenReader(String source) throws SieveSyntaxException {
+    TokenReader(String source, Dialect dialect) throws SieveSyntaxException {
+        this.dialect = dialect;
         lexer = new Lexer(source);
         next = lexer.readToken();
+    }
+
+    Dialect getDialect() {
+        return dialect;
     }
 
     Token peek() {
@@ -96,7 +84,7 @@ final class TokenReader {
 
     private List<Template> toTemplates(List<Token> strings) {
         return strings.stream()
-                .map(string -> new Template(string.text(), hasExtension("variables")))
+                .map(string -> new Template(string.text(), hasExtension("variables"), hasExtension("include")))
                 .toList();
     }
 
@@ -107,7 +95,7 @@ final class TokenReader {
     /** Returns the lower-case name of the variable that a command or test names. */
     String declareVariable(Token name) throws SieveSyntaxException {
         checkExtension(name, "variables");
-        if (!name.text().matches("[A-Za-z_]\\w*")) {
+        if (!name.text().matches((hasExtension("include") ? "(?i:global\\.)?" : "") + "[A-Za-z_]\\w*")) {
             throw name.createError("invalid variable name " + name.describe()
                     + "; use ASCII letters, digits and underscores, and do not start with a digit");
         }
@@ -133,15 +121,18 @@ final class TokenReader {
     }
 
     void enableExtension(Token name) throws SieveSyntaxException {
-        if (!SUPPORTED_EXTENSIONS.contains(name.text())) {
+        if (Dialect.OUTBOUND_EXTENSIONS.contains(name.text())) {
+            dialect.checkMaySendMail(name);
+        }
+        if (!dialect.listExtensions().contains(name.text())) {
             throw name.createError("the extension " + name.describe() + " is not supported; the supported ones are "
-                    + String.join(", ", SUPPORTED_EXTENSIONS));
+                    + String.join(", ", dialect.listExtensions()));
         }
         extensions.add(name.text());
     }
 
     void enableAllExtensions() {
-        extensions.addAll(SUPPORTED_EXTENSIONS);
+        extensions.addAll(dialect.listExtensions());
     }
 
     void checkExtension(Token user, String extension) throws SieveSyntaxException {

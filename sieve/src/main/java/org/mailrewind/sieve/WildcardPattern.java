@@ -49,6 +49,11 @@ final class WildcardPattern {
         return 128 + 24L * key.length();
     }
 
+    /** Estimates the work per byte of a value. A search compares a byte again only for a segment above 64 octets. */
+    static long countStepsPerByte(String key) {
+        return 1L + Math.max(0, key.length() - Long.SIZE) / Long.BYTES;
+    }
+
     boolean matches(ByteRange value) {
         byte[] bytes = value.getArray();
         int[] prefix = segments[0];

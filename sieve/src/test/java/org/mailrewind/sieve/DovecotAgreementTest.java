@@ -12,11 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +48,8 @@ class DovecotAgreementTest {
                 stats_writer_socket_path =
                 ssl = no
                 plugin {
-                  sieve_extensions = +spamtest +spamtestplus
+                  sieve_extensions = +spamtest +spamtestplus +vacation-seconds
+                  sieve = file:%1$s/scripts;active=%1$s/active.sieve
                   sieve_spamtest_status_type = score
                   sieve_spamtest_status_header = X-Spam-Status: [[:alnum:]]+, score=(-?[0-9.]+)
                   sieve_spamtest_max_header = X-Spam-Status: .* required=([0-9.]+)
@@ -71,6 +75,34 @@ class DovecotAgreementTest {
                     ExtensionTest.completeScript(commands),
                     ExtensionTest.createInput(ExtensionTest.HEADER, DuplicateTracker.EMPTY));
         }
+    }
+
+    @Test
+    void userScriptsAgree() throws Exception {
+        Path scripts = Files.createDirectory(directory.resolve("scripts"));
+        for (Map.Entry<String, String> script : UserScriptTest.INCLUDED_SCRIPTS.entrySet()) {
+            Files.writeString(scripts.resolve(script.getKey() + ".sieve"), toDovecotScript(script.getValue()));
+        }
+        for (Map.Entry<String, String> expected : UserScriptTest.ACTIONS_BY_SCRIPT.entrySet()) {
+            String output =
+                    runDovecot(toDovecotScript(expected.getKey()), UserScriptTest.createInput(UserScriptTest.EMAIL));
+            Set<String> actions = new TreeSet<>(parseVerdict(output).keySet());
+            Pattern.compile("\\* (?:redirect message to: <(.*)>|(reject) message|send (vacation))")
+                    .matcher(output)
+                    .results()
+                    .forEach(match -> IntStream.rangeClosed(1, 3)
+                            .mapToObj(match::group)
+                            .filter(Objects::nonNull)
+                            .forEach(actions::add));
+            assertThat(String.join(" ", actions))
+                    .as("%s%n%s", expected.getKey(), output)
+                    .isEqualTo(expected.getValue());
+        }
+    }
+
+    /** Dovecot lacks {@code ereject}. */
+    private static String toDovecotScript(String text) {
+        return UserScriptTest.completeScript(text).replace("ereject", "reject");
     }
 
     private void compareVerdicts(Function<ScriptGenerator, String> generateScript) throws Exception {

@@ -1,0 +1,134 @@
+package org.mailrewind.sieve;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.DecodingVersion;
+
+/**
+ * A mailbox's compiled Sieve script. Unlike the site filter, a {@link SieveScript}, it can ask for outgoing mail, read the
+ * delivery's time and include the mailbox's other scripts. Immutable and thread-safe.
+ */
+public final class UserScript {
+    /** The distinct addresses that one run may redirect to. */
+    public static final int MAX_REDIRECT_COUNT = 16;
+
+    /** The {@code include} commands that one run may execute, at any depth. */
+    public static final int MAX_INCLUDE_COUNT = 64;
+
+    public static final int MAX_INCLUDE_DEPTH = 10;
+
+    /**
+     * Limits the run time without a clock, so that a replay gets the same result. A search takes one step for each byte of a value,
+     * and a {@code :regex} key that many for each of its instructions.
+     */
+    public static final long MAX_MATCH_STEP_COUNT = 500_000_000;
+
+    /**
+     * What a run observes besides its {@link SieveInput}.
+     *
+     * @param timeMs the delivery's logged time, which {@code currentdate} reads
+     * @param scripts returns the mailbox's script with a name, or null if it has none
+     */
+    public record Context(long timeMs, DecodingVersion version, Function<String, @Nullable UserScript> scripts) {}
+
+    private final List<Command> commands;
+    private final ScanPlan plan;
+    private final Set<String> includedNames;
+    private final boolean sendsMail;
+    private final boolean readsTime;
+    private final long sizeBytes;
+
+    private UserScript(TokenReader reader, ScanPlan.Builder builder) throws SieveSyntaxException {
+        CommandCompiler compiler = new CommandCompiler(reader, new TestCompiler(reader, builder));
+        commands = compiler.compileScript();
+        plan = builder.build();
+        includedNames = compiler.getIncludedNames();
+        sendsMail = compiler.hasOutboundAction();
+        readsTime = reader.hasExtension("date");
+        sizeBytes = builder.getMemoryBytes();
+    }
+
+    /** Compiles a script that has been accepted before. */
+    public static UserScript compile(String source) throws SieveSyntaxException {
+        ScanPlan.Builder builder = new ScanPlan.Builder(_ -> {});
+        builder.addMemory((long) source.length() * SieveScript.MEMORY_PER_SOURCE_CHARACTER);
+        return new UserScript(SieveScript.openReader(source, Dialect.USER), builder);
+    }
+
+    /**
+     * Compiles a script that a request brings, as {@link SieveScript#compileNew} does.
+     *
+     * @param hasRelay if false, actions that send mail are syntax errors
+     */
+    public static UserScript compileNew(String source, boolean hasRelay, LongConsumer memory)
+            throws SieveSyntaxException {
+        return SieveScript.compileWithinLimit(source, Dialect.forUser(hasRelay), memory, UserScript::new);
+    }
+
+    /** Returns the names that {@code require} accepts. */
+    public static List<String> listExtensions(boolean hasRelay) {
+        return Dialect.forUser(hasRelay).listExtensions();
+    }
+
+    /** Returns the names in this script's {@code include} commands. The other properties do not cover those scripts. */
+    public Set<String> getIncludedNames() {
+        return includedNames;
+    }
+
+    public boolean readsBody() {
+        return plan.readsBody();
+    }
+
+    /** Whether the script has a {@code mailboxexists} test. */
+    public boolean readsFolders() {
+        return plan.readsFolders();
+    }
+
+    public boolean tracksDuplicates() {
+        return plan.tracksDuplicates();
+    }
+
+    /** If false, the result does not depend on {@link Context#timeMs}. */
+    public boolean mayReadTime() {
+        return readsTime;
+    }
+
+    /** Whether a test may read the header fields named {@code name}. */
+    public boolean mayReadField(String name) {
+        return plan.mayReadField(name);
+    }
+
+    /** Whether the script has an {@link OutboundAction}. */
+    public boolean sendsMail() {
+        return sendsMail;
+    }
+
+    /** Returns an upper bound of this object's size on the heap. */
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /**
+     * Runs the script. No email makes it throw, but exceptions from the callbacks propagate.
+     *
+     * @param input has no {@link SieveInput#bodyTests}, because included scripts would share their indexes
+     * @param memory as in {@link SieveScript#evaluate(SieveInput, LongConsumer)}
+     */
+    public ScriptResult evaluate(SieveInput input, Context context, LongConsumer memory) {
+        if (input.bodyTests() != null) {
+            throw new IllegalArgumentException("input.bodyTests must be null for a user's script");
+        }
+        return new Evaluation(plan, input, context.version(), memory, new UserRun(context)).computeResult(commands);
+    }
+
+    List<Command> getCommands() {
+        return commands;
+    }
+
+    ScanPlan getPlan() {
+        return plan;
+    }
+}
