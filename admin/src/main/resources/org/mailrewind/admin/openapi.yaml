@@ -742,6 +742,7 @@ components:
       properties:
         state: {enum: [counting, estimated, scanning, paused, done]}
         selected: {type: integer, description: The deliveries that get new header fields}
+        reused: {type: boolean, description: The answers are those of an earlier revision of the repair. Setting the same repair again discards them.}
         unknown_client: {type: integer, description: The deliveries that keep their fields because the client or another input of their first scan is unknown. It can grow until the rescan is done}
         scans_done: {type: integer}
         scans_total: {type: integer, description: One for each email and shard}

@@ -121,6 +121,7 @@ final class UndoJson {
         RescanProgress rescan = undo.getSummary().getRescan();
         return Json.createObject()
                 .put("state", getRescanState(undo, rescan))
+                .put("reused", undo.getRepair().getRescan().getId() < undo.getRepairRevision())
                 .put("selected", rescan.getSelectedDeliveries())
                 .put("unknown_client", rescan.getUnknownClientDeliveries())
                 .put("scans_done", rescan.getScansDone())

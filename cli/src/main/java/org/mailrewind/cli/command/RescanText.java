@@ -20,6 +20,10 @@ final class RescanText {
             return "\nRescan: counting the selected deliveries.\n";
         }
         String text = "\nRescan: " + formatProgress(rescan) + ".\n";
+        if (rescan.path("reused").asBoolean()) {
+            text +=
+                    "The scans of an earlier revision are kept. If the scanner has changed since, repeat this `undo repair`.\n";
+        }
         long unknownCount = rescan.path("unknown_client").asLong();
         if (unknownCount > 0) {
             text += "Not rescanned because the first scan's input is unknown: " + formatCount(unknownCount) + ".\n"

@@ -376,15 +376,18 @@ final class UndoCommands {
         }
     }
 
-    /** Each revision scans anew, because the scanner's configuration may have changed since the last one. */
     private void setRepair(Undo.Builder undo, Repair repair, long previousRevision) {
         long revision = States.getNextNumber(state, previousRevision);
+        long rescanId =
+                States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4) && RescanReuse.keepsAnswers(undo, repair)
+                        ? undo.getRepair().getRescan().getId()
+                        : revision;
         undo.setRepair(repair)
                 .setRepairRevision(revision)
                 .setRepairOrigin(origin)
                 .setRepairRecoveryEpoch(States.getRecoveryEpoch(state));
         if (repair.hasRescan()) {
-            undo.getRepairBuilder().getRescanBuilder().setId(revision);
+            undo.getRepairBuilder().getRescanBuilder().setId(rescanId);
         }
     }
 

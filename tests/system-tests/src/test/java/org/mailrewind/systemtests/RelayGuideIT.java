@@ -156,6 +156,31 @@ class RelayGuideIT {
     }
 
     @Test
+    void revisedRepairKeepsItsScansAndRepeatedRepairScansAnew() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Newsletter"));
+        restartRspamd(9, RspamdInstance.KEY);
+        CLUSTER.run("undo", "rewind", "--to", point);
+        CLUSTER.run("undo", "repair", "--rescan");
+        assertThat(CLUSTER.run("undo", "replay").get("changes").asInt()).isEqualTo(1);
+        restartRspamd(0.5, RspamdInstance.KEY);
+        String filter = CLUSTER.writeFile(RelayGuide.readCodeBlock("fileinto").replace("Junk", "Trash"));
+
+        assertThat(CLUSTER.execute("undo", "repair", "--rescan", "--filter", filter)
+                        .stdout())
+                .contains("are kept");
+        CLUSTER.run("undo", "replay");
+        assertThat(CLUSTER.execute("undo", "report").stdout()).containsPattern("moved +INBOX +Trash");
+        assertThat(rspamd.listScans()).isEmpty();
+
+        assertThat(CLUSTER.execute("undo", "repair", "--rescan", "--filter", filter)
+                        .stdout())
+                .doesNotContain("are kept");
+        assertThat(CLUSTER.run("undo", "replay").get("changes").asInt()).isZero();
+        CLUSTER.run("undo", "abort");
+    }
+
+    @Test
     void blindCopiesWithoutARecordAreListedInEveryShard() throws Exception {
         List<String> users = CLUSTER.createMailboxes(4);
         restartRspamd(0.5, "");

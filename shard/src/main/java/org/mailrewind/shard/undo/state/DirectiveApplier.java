@@ -275,6 +275,9 @@ public final class DirectiveApplier {
                     RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber());
         }
         if (isNewRepair) {
+            boolean keepsRescan = reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                    && resolved.getRepair().hasRescan()
+                    && resolved.getRepair().getRescan().equals(repair.getRescan());
             resolved.setRepair(repair)
                     .setSincePosition(
                             repair.hasSince()
@@ -296,7 +299,9 @@ public final class DirectiveApplier {
                 Points.findLostFilterPosition(reader, repair.getUntil()).ifPresent(resolved::setClientUntilPosition);
             }
             repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
-            resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
+            if (!keepsRescan) {
+                resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
+            }
         }
         long supersedingVersion = directive.getRepair().getSupersedingFilterVersion();
         return resolved.setScope(directive.getScope())
