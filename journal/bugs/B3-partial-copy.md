@@ -21,3 +21,12 @@ then lasts a minute (part of B5). No mail is lost, and the client gets no `OK`. 
 | The leader finishes the `COPY` | The client has no `OK` and retries, so it gets every message twice instead of some. |
 | The leader removes the copies | Another session may have seen them and deleted the originals, so this can lose mail. |
 | Copies stay invisible until the last page | It is the right fix. But each page is a verb whose position identifies its messages, so it changes the history's format, replay and UID allocation. That is too much risk for duplicates after a crash. |
+
+## During the upgrade
+
+[Staged copies](../design/atomic-copy.md) need feature level 4. Below it, the front-end now refuses a `COPY` of several pages with
+`NO [UNAVAILABLE]`. Keywords can end a page early, so it asks `measure_messages` where the first page ends. Its quota reservation is deleted.
+
+A shard of 0.3.0 cannot make that check inside the write. So keywords that grow past 1 MiB between the two requests still split the `COPY`,
+which a failure can then leave partial. Refusing every `COPY` of over 15 messages would close that window, but stop ordinary filing
+during every upgrade. Tests: `AtomicCopyTest.frontEndBelowLevel4RefusesACopy*`.

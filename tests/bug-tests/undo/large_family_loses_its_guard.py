@@ -25,7 +25,7 @@ def check(cluster: Cluster, is_control: bool) -> str | None:
         for _ in range(DOUBLING_COUNT):
             session.execute_commands("COPY 1:* Work", "NOOP")
         if not is_control:
-            # Refusing this COPY would be a valid fix.
+            # The family has reached its limit, so the server may refuse this COPY.
             with contextlib.suppress(ImapError):
                 session.execute_command("COPY 1 Work")
         session.execute_commands(*DELETE_ALL)

@@ -166,15 +166,34 @@ class AtomicCopyTest {
     }
 
     @Test
-    void frontEndBelowLevel4CopiesInPagesAndRefusesWhatItCouldCopyTwice() throws IOException {
+    void frontEndBelowLevel4RefusesACopyOfSeveralPagesAsTemporary() throws IOException {
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
+        assertThat(client.exchange("COPY 1:501 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
+        assertThat(countMessages("Archive")).isZero();
+        client.run("COPY 1:500 Archive");
+        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
+        client.run("COPY 1:501 Archive");
+        assertThat(countMessages("Archive")).isEqualTo(1001);
+    }
+
+    @Test
+    void frontEndBelowLevel4RefusesACopyWhoseKeywordsExceedOnePage() throws IOException {
+        StringBuilder keywords = new StringBuilder();
+        for (int index = 0; index < 100; index++) {
+            keywords.append(' ').append("k".repeat(50)).append(index);
+        }
+        client.run("STORE 1:300 +FLAGS.SILENT" + keywords);
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
+        assertThat(client.exchange("COPY 1:300 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
+        assertThat(countMessages("Archive")).isZero();
+    }
+
+    @Test
+    void frontEndBelowLevel4RefusesAMoveThatCouldNameAMessageTwice() throws IOException {
         retireAllUids();
         SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        assertThat(client.exchange("UID COPY " + ODD_UIDS + " Archive").getLast())
+        assertThat(client.exchange("UID MOVE " + ODD_UIDS + " Archive").getLast())
                 .startsWith("t NO [LIMIT]");
-        assertThat(client.run("UID COPY " + ODD_UIDS.startingAt(2049) + " Archive")
-                        .getLast())
-                .contains(" 1:1024]");
-        assertThat(countMessages("Archive")).isEqualTo(1024);
     }
 
     private void retireAllUids() throws IOException {

@@ -3,7 +3,6 @@ package org.mailrewind.imap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -45,40 +44,6 @@ class LargeDataTest {
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
 
             SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
-            client.run("COPY 1:* Archive");
-            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
-        }
-    }
-
-    @Test
-    void unstagedCopyReservesItsWholeSizeWithItsFirstPage() throws IOException {
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        try (TestClient client = SERVER.logIn(address)) {
-            fillInbox(client, 1024);
-            SERVER.setQuota(address, 2L * 1024 * SMALL_EMAIL.length);
-            MailboxRequest.Builder append = MailboxRequest.newBuilder().setAddress(address);
-            append.getAppendBuilder().setFolder("Sent").getContentBuilder().setData(ByteString.copyFrom(SMALL_EMAIL));
-            SERVER.runBefore(request -> request.getAddress().equals(address) && request.hasCopy(), append.build());
-
-            assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [OVERQUOTA]");
-            assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 0)");
-        }
-    }
-
-    @Test
-    void unstagedCopyCompletesIfMailboxFillsBetweenPages() throws IOException {
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        try (TestClient client = SERVER.logIn(address)) {
-            fillInbox(client, 1024);
-            SERVER.failRequests(
-                    request -> {
-                        if (request.getAddress().equals(address)
-                                && request.getCopy().getSelection().getResumed()) {
-                            SERVER.setQuota(address, 1);
-                        }
-                        return false;
-                    },
-                    new IllegalStateException());
             client.run("COPY 1:* Archive");
             assertThat(client.run("STATUS Archive (MESSAGES)")).contains("* STATUS Archive (MESSAGES 1024)");
         }

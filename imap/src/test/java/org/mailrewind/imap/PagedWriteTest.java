@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +37,7 @@ class PagedWriteTest {
 
     @BeforeEach
     void fillInbox(TestInfo test) throws IOException {
-        SERVER.setClientFeatureLevel(test.getTags().contains(LEVEL_3) ? FeatureLevel.RELEASE_0_3 : FeatureLevel.LATEST);
+        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
         client = SERVER.logIn(address);
         other = SERVER.logIn(address);
         client.appendMessages("INBOX", 1);
@@ -48,6 +47,7 @@ class PagedWriteTest {
         }
         client.run("CREATE Keep");
         client.run("COPY 1:2 Keep");
+        SERVER.setClientFeatureLevel(test.getTags().contains(LEVEL_3) ? FeatureLevel.RELEASE_0_3 : FeatureLevel.LATEST);
     }
 
     @AfterEach
@@ -67,11 +67,8 @@ class PagedWriteTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COPY 1:* Target", "UID MOVE 1:* Target", "RENAME INBOX Target"})
+    @ValueSource(strings = {"UID MOVE 1:* Target", "RENAME INBOX Target"})
     void unstagedTransferContinuesIntoItsRenamedDestination(String command) throws IOException {
-        if (command.startsWith("COPY")) {
-            SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        }
         if (!command.startsWith("RENAME")) {
             client.run("CREATE Target");
         }
@@ -103,31 +100,6 @@ class PagedWriteTest {
         assertThat(countMessages("Keep")).isEqualTo(folder.equals("Keep") ? 0 : 2);
     }
 
-    @Test
-    @Tag(LEVEL_3)
-    void unstagedCopyLeavesNoMessageIfItsDestinationIsDeleted() throws IOException {
-        client.run("CREATE Target");
-        runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Target", "CREATE Target");
-
-        client.sendLine("t COPY 1:* Target");
-
-        assertThat(client.readLine()).startsWith("* BYE [UNAVAILABLE]");
-        assertThat(List.of(countMessages("INBOX"), countMessages("Target"))).containsExactly(1024, 0);
-    }
-
-    @Test
-    @Tag(LEVEL_3)
-    void unstagedCopyReportsItsCopiesIfItsSourceFolderIsDeleted() throws IOException {
-        client.run("RENAME INBOX Source");
-        client.run("SELECT Source");
-        runBeforeSecondPage(MailboxRequest::hasCopy, "DELETE Source");
-
-        List<String> responses = client.run("COPY 1:* Archive");
-
-        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
-        assertThat(responses.getLast()).contains(" 1:500 1:500]");
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"COPY 1000", "COPY 999:1001", "COPY 1:*", "MOVE 999:1001", "MOVE 1:*"})
     void transferBySequenceNumberOfAnExpungedMessageAppliesNothing(String command) throws IOException {
@@ -139,37 +111,6 @@ class PagedWriteTest {
         assertThat(responses.getLast()).startsWith("t NO [EXPUNGEISSUED]");
         assertThat(responses.contains("* 1000 EXPUNGE")).isEqualTo(command.startsWith("MOVE"));
         assertThat(countMessages("Archive")).isZero();
-    }
-
-    @Test
-    @Tag(LEVEL_3)
-    void unstagedCopyThatHasBegunCompletesAndReportsAMessageThatLeaves() throws IOException {
-        runBeforeSecondPage(MailboxRequest::hasCopy, "SELECT INBOX", "MOVE 1024 Trash");
-
-        List<String> responses = client.run("COPY 1:* Archive");
-
-        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
-        assertThat(responses.getLast()).contains(" 1:1023 1:1023]");
-    }
-
-    /** Without the appended UID 1, only a scan finds another message of the email of UID 1000. */
-    @Test
-    @Tag(LEVEL_3)
-    void unstagedCopyThatHasBegunCompletesIfACutoverRemovesAnEmail() throws IOException {
-        client.run("STORE 1 +FLAGS.SILENT \\Deleted");
-        client.run("EXPUNGE");
-        client.appendMessages("INBOX", 2);
-        AtomicInteger pageCount = new AtomicInteger();
-        SERVER.runBefore(
-                request -> request.hasCopy() && pageCount.incrementAndGet() == 2,
-                () -> SERVER.cutOver(address, "INBOX", UidSet.of(1000, 1025), _ -> null));
-
-        List<String> responses = client.run("COPY 1:* Archive");
-
-        assertThat(responses).anyMatch(line -> line.startsWith("* NO [EXPUNGEISSUED]"));
-        assertThat(responses.getLast())
-                .as("the email of UID 1000 has other messages")
-                .contains(" 2:1024,1026 1:1024]");
     }
 
     /** With 1,024 messages, the retired UID and the live UID of each are in different pages. */

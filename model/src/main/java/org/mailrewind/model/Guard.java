@@ -20,7 +20,7 @@ public record Guard(
         boolean isFromForwarding,
         long familyId,
         long deletedHomeId) {
-    /** A larger family has no stored guard, which bounds the rows that one verb reads and writes for each named message. */
+    /** A COPY from a guarded family of this size is refused, because each verb on the family reads all its rows. */
     public static final int MAX_MESSAGE_COUNT = 16_384;
 
     /** Most guards equal this one, and share it. */

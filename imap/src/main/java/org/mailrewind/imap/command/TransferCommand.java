@@ -95,36 +95,28 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
 
     private Placed transferPages(Session session, Selection selection, UidSet uids) {
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
-            session.getMailbox()
-                    .readBeforeWrite(() -> prepareLaterPages(transfer, session, uids, selection.getRequireAll()));
+        // The size counts too, because the level may have risen since needsStage.
+        if (!move && (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT || !isAtLevel4(session))) {
+            session.getMailbox().readBeforeWrite(() -> UnstagedTransfers.checkCopyFitsOnePage(session, selection));
+        } else if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
+            session.getMailbox().readBeforeWrite(() -> prepareLaterPages(session, uids, selection.getRequireAll()));
         }
         Placed.Builder placed = Placed.newBuilder();
-        try {
-            session.getMailbox().writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> {
-                placed.mergeFrom(response.getPlaced());
-                transfer.setDestinationId(response.getFolderId());
-            });
-        } catch (RefusedException e) {
-            if (move || !UnstagedTransfers.hasLostSourceFolder(placed, e)) {
-                throw e;
-            }
-        }
+        session.getMailbox().writePages(selection, page -> createRequest(transfer.setSelection(page)), response -> {
+            placed.mergeFrom(response.getPlaced());
+            transfer.setDestinationId(response.getFolderId());
+        });
         return placed.build();
     }
 
     /** Lets the shard refuse a missing message before anything is written. */
-    private void prepareLaterPages(
-            TransferMessages.Builder transfer, Session session, UidSet uids, boolean requireAll) {
+    private void prepareLaterPages(Session session, UidSet uids, boolean requireAll) {
         SelectedFolder folder = session.getSelectedFolder();
         session.getMailbox().poll();
         UidSet absentUids = folder.findAbsentUids(uids);
         boolean hasRetiredUids = !absentUids.isEmpty() && folder.measureMessages(absentUids, requireAll) > 0;
         if (!isAtLevel4(session)) {
             UnstagedTransfers.checkRangeCount(uids, hasRetiredUids);
-            if (!move) {
-                UnstagedTransfers.reserveQuota(transfer, session, uids, requireAll);
-            }
         }
     }
 

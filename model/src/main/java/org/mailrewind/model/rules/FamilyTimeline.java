@@ -59,7 +59,6 @@ public final class FamilyTimeline {
         if (Verbs.isRemoval(verb.verb()) || (verb.isForwarded() && !isStaged)) {
             Guards.returnMessage(this, context);
         }
-        Guards.dropUnstorableGuard(family);
     }
 
     /** Replays a record, around which the live family was {@code before} and {@code after}. */
@@ -102,7 +101,6 @@ public final class FamilyTimeline {
         if (!result.family.hasSameState(live)) {
             Guards.returnMessage(result, context);
         }
-        Guards.dropUnstorableGuard(result.family);
         return result.family;
     }
 

@@ -113,13 +113,6 @@ final class Guards {
         }
     }
 
-    /** Enforces {@link Guard#MAX_MESSAGE_COUNT}. */
-    static void dropUnstorableGuard(Family family) {
-        if (family.getMessageCount() > Guard.MAX_MESSAGE_COUNT) {
-            family.setGuard(null);
-        }
-    }
-
     private static boolean isInboxOrHome(String folder, Guard guard) {
         return folder.equals(FolderNames.INBOX) || folder.equals(guard.resolveHome());
     }

@@ -100,6 +100,7 @@ final class CopyCommands {
 
     private MailboxResponse stagePage(CopyStage stage, Selection selection, Page page) {
         checkStage(stage, page.getSizeBytes());
+        Refusals.checkFamilySizes(mailbox, page.messages());
         Refusals.checkLimit(
                 (long) stage.getStagedCount() + page.messages().size(),
                 MessageId.MAX_ORDINAL + 1L,

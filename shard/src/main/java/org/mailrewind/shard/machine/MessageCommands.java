@@ -235,6 +235,7 @@ final class MessageCommands {
     }
 
     MailboxResponse copy(TransferMessages request, Page page, Folder destination) {
+        Refusals.checkFamilySizes(mailbox, page.messages());
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) destination.getUidValidity());
         // A later page has no reservation if the mailbox had no quota when its COPY began.
         if (mailbox.getQuotaBytes() != 0

@@ -1,11 +1,14 @@
 package org.mailrewind.shard.machine;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Guard;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.Selected;
 import org.mailrewind.store.StoredMailbox;
 
 /** The checks that reads and writes share. Each throws {@link RefusedException}. */
@@ -73,6 +76,19 @@ public final class Refusals {
                             + (reservedBytes == 0 ? "" : " with the copies in progress") + ", so " + addedBytes
                             + " more do not fit; delete mail or raise the quota");
         }
+    }
+
+    /** Refuses a COPY if one of {@code sources} is in a guarded family that has reached {@link Guard#MAX_MESSAGE_COUNT}. */
+    static void checkFamilySizes(StoredMailbox mailbox, List<Selected> sources) {
+        sources.stream()
+                .map(source -> source.message().guard())
+                .mapToLong(guard -> guard == null ? 0 : guard.familyId())
+                .filter(familyId -> familyId != 0)
+                .distinct()
+                .forEach(familyId -> checkLimit(
+                        mailbox.listFamilyMessageIds(familyId).size() + 1L,
+                        Guard.MAX_MESSAGE_COUNT,
+                        "copies of an unopened email that an undo has repaired"));
     }
 
     static void checkLimit(long count, long maxCount, String what) {

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
@@ -74,6 +76,25 @@ class GuardsTest extends UndoFixture {
 
         assertThat(listMessages()).containsExactly("Bills: invoice");
         verifyUndo();
+    }
+
+    @Test
+    void familyAboveTheCopyLimitKeepsItsGuardAndCannotBeCopied() {
+        call(Requests.move(selectAll("Junk"), "Archive"));
+        while (readMailbox(ADDRESS, StoredMailbox::getMessageCount) <= Guard.MAX_MESSAGE_COUNT) {
+            call(Requests.copy(selectAll("Archive"), "Archive"));
+        }
+        runUndo(createFilterRepair("keep;"));
+
+        assertThatThrownBy(() -> call(Requests.copy(selectFirst("Archive"), "Archive")))
+                .hasMessageContaining("must not exceed " + Guard.MAX_MESSAGE_COUNT);
+        while (readMailbox(
+                        ADDRESS, mailbox -> mailbox.getFolders().get("Archive").getMessageCount())
+                > 0) {
+            emptyFolder("Archive");
+        }
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
     @Test

@@ -185,7 +185,6 @@ public final class GuardAdoption {
     private void addFamily(List<StoredMessage> members, Guard guard, long undo) {
         Family family = new Family(members.stream()
                 .filter(member -> adoptedIds.add(member.id()))
-                .limit(Guard.MAX_MESSAGE_COUNT)
                 .map(mailbox::toMessage)
                 .toList());
         family.setGuard(Objects.requireNonNullElse(family.getGuard(), guard));
