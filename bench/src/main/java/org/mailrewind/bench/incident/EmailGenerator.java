@@ -3,8 +3,8 @@ package org.mailrewind.bench.incident;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates an incident's emails by copying from pools. The same arguments give the same bytes, so a retry
@@ -17,11 +17,9 @@ import java.util.SplittableRandom;
 public final class EmailGenerator {
     public static final int MEAN_HEADER_BYTES = 2250;
 
-    private static final int LINE_CHARACTERS = 76;
-    private static final int LINE_BYTES = LINE_CHARACTERS + 2;
-    private static final int POOL_LINES = 100_000;
+    private static final int LINE_BYTES = LinePool.LINE_BYTES;
     private static final int MAX_TEXT_ONLY_BYTES = 8192;
-    private static final int MAX_UNIQUE_FIELD_BYTES = 2000;
+    private static final int MAX_UNIQUE_FIELD_BYTES = 2400;
     private static final int MIN_HEADER_BYTES = 2048;
     private static final double BODY_SIZE_SIGMA = 0.8;
     private static final byte[] BASE64_DIGITS =
@@ -29,48 +27,21 @@ public final class EmailGenerator {
 
     private final Incident incident;
     private final Vocabulary words;
+    private final EnglishText english;
     private final HeaderTemplates templates;
-    private final byte[] textLines;
-    private final byte[] attachmentLines;
-    private final byte[] htmlLines;
+    private final LinePool textLines;
+    private final LinePool attachmentLines;
+    private final @Nullable LinePool htmlLines;
 
     public EmailGenerator(Incident incident) {
         this.incident = incident;
         SplittableRandom random = new SplittableRandom(incident.seed());
         words = new Vocabulary(random);
-        templates = new HeaderTemplates(random, words);
-
-        StringBuilder text = new StringBuilder();
-        for (int line = 0; line < POOL_LINES; line++) {
-            while (text.length() < line * LINE_BYTES + LINE_CHARACTERS) {
-                text.append(words.sample(random)).append(' ');
-            }
-            text.setLength(line * LINE_BYTES + LINE_CHARACTERS - 1);
-            text.append(".\r\n");
-        }
-        textLines = text.toString().getBytes(US_ASCII);
-        byte[] attachment = new byte[(POOL_LINES + 1) * LINE_CHARACTERS / 4 * 3];
-        random.nextBytes(attachment);
-        attachmentLines = Base64.getMimeEncoder().encode(attachment);
-        htmlLines = incident.variant().htmlBodies() ? buildHtmlLines(random) : new byte[0];
-    }
-
-    private byte[] buildHtmlLines(SplittableRandom random) {
-        StringBuilder html = new StringBuilder();
-        for (int line = 0; line < POOL_LINES; line++) {
-            String startTag = switch (random.nextInt(4)) {
-                case 0 -> "<a href=3D\"https://" + words.sample(random) + ".example/" + random.nextInt(1 << 20) + "\">";
-                case 1 ->
-                    "<p style=3D\"margin:" + random.nextInt(20) + "px;color:#" + random.nextInt(100, 1000) + "\">";
-                case 2 -> "<b>caf=C3=A9&nbsp;";
-                default -> "<p>";
-            };
-            String ending = "</" + startTag.charAt(1) + ">=\r\n";
-            html.append(startTag).append(words.buildPhrase(random, LINE_CHARACTERS / 3));
-            html.setLength((line + 1) * LINE_BYTES - ending.length());
-            html.append(ending);
-        }
-        return html.toString().getBytes(US_ASCII);
+        english = new EnglishText(words);
+        templates = new HeaderTemplates(random, words, english);
+        textLines = LinePool.buildText(english, random);
+        attachmentLines = LinePool.buildAttachment(random);
+        htmlLines = incident.variant().htmlBodies() ? LinePool.buildHtml(english, words, random) : null;
     }
 
     public Incident getIncident() {
@@ -82,11 +53,12 @@ public final class EmailGenerator {
         int recipientIndex = Email.isSharedKey(key) ? Email.getFirstRecipientIndex(key) : mailboxIndex;
         SplittableRandom random = incident.newRandom(recipientIndex, (int) key);
         HeaderTemplates.Template template = incident.variant().realistic()
-                ? new VariedHeaders(random, words).buildTemplate(kind)
+                ? new VariedHeaders(random, words, english).buildTemplate(kind)
                 : templates.sample(kind, random);
         String recipient = incident.getAddress(recipientIndex);
         double sizeFactor = Math.exp(random.nextGaussian(-BODY_SIZE_SIGMA * BODY_SIZE_SIGMA / 2, BODY_SIZE_SIGMA));
-        int lineCount = Math.clamp(Math.round(incident.meanBodyBytes() * sizeFactor / LINE_BYTES), 1, POOL_LINES);
+        int lineCount =
+                Math.clamp(Math.round(incident.meanBodyBytes() * sizeFactor / LINE_BYTES), 1, LinePool.MAX_LINE_COUNT);
         ByteBuffer content = ByteBuffer.allocate(template.traceFields().length
                 + template.contentFields().length
                 + MAX_UNIQUE_FIELD_BYTES
@@ -121,25 +93,29 @@ public final class EmailGenerator {
             putText(content, "Content-Type: multipart/alternative; boundary=\"=_text\"\r\n\r\n--=_text\r\n");
         }
         putText(content, "Content-Type: text/plain; charset=us-ascii\r\n\r\n");
-        putLines(content, textLines, textLineCount - htmlLineCount, random);
+        int plainLineCount = textLineCount - htmlLineCount;
+        int leadingLineCount = random.nextInt(plainLineCount + 1);
+        textLines.copyLines(content, leadingLineCount, random);
         if (kind == MailKind.MISFILED) {
-            putText(content, "Please find your invoice attached.\r\n");
+            putText(content, "Please find " + Filter.REMOVED_BODY_KEY + " attached.\r\n");
+        } else if (kind == MailKind.PHISHING) {
+            String key = Filter.ADDED_BODY_KEYS.get(random.nextInt(Filter.ADDED_BODY_KEYS.size()));
+            putText(content, "You must " + key + " today.\r\n");
+        } else if (kind == MailKind.SPAM && random.nextBoolean()) {
+            putText(content, "This is a " + Filter.RETAINED_BODY_KEY + ".\r\n");
         }
-        if (hasHtml) {
+        textLines.copyLines(content, plainLineCount - leadingLineCount, random);
+        if (htmlLines != null) {
             putText(content, "--=_text\r\nContent-Type: text/html; charset=utf-8\r\n");
             putText(content, "Content-Transfer-Encoding: quoted-printable\r\n\r\n<html><body>\r\n");
-            putLines(content, htmlLines, htmlLineCount, random);
+            htmlLines.copyLines(content, htmlLineCount, random);
             putText(content, "</body></html>\r\n--=_text--\r\n");
         }
         if (hasAttachment) {
             putText(content, "--=_part\r\nContent-Type: application/pdf\r\nContent-Transfer-Encoding: base64\r\n\r\n");
-            putLines(content, attachmentLines, lineCount - textLineCount, random);
+            attachmentLines.copyLines(content, lineCount - textLineCount, random);
             putText(content, "--=_part--\r\n");
         }
-    }
-
-    private static void putLines(ByteBuffer content, byte[] pool, int lineCount, SplittableRandom random) {
-        content.put(pool, random.nextInt(POOL_LINES - lineCount + 1) * LINE_BYTES, lineCount * LINE_BYTES);
     }
 
     private static void putRandomLine(

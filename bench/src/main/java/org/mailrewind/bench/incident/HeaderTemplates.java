@@ -24,11 +24,11 @@ final class HeaderTemplates {
 
     private final Map<MailKind, List<Template>> pools = new EnumMap<>(MailKind.class);
 
-    HeaderTemplates(SplittableRandom random, Vocabulary words) {
+    HeaderTemplates(SplittableRandom random, Vocabulary words, EnglishText english) {
         for (MailKind kind : MailKind.DELIVERED) {
             pools.put(
                     kind,
-                    Stream.generate(() -> buildTemplate(kind, random, words))
+                    Stream.generate(() -> buildTemplate(kind, random, words, english))
                             .limit(POOL_SIZE)
                             .toList());
         }
@@ -38,7 +38,7 @@ final class HeaderTemplates {
         return pools.getOrDefault(kind, List.of()).get(random.nextInt(POOL_SIZE));
     }
 
-    static Template buildTemplate(MailKind kind, SplittableRandom random, Vocabulary words) {
+    static Template buildTemplate(MailKind kind, SplittableRandom random, Vocabulary words, EnglishText english) {
         String domain = words.sample(random) + (kind == MailKind.DROPPED ? "-partnermail.example" : "-corp.example");
         String name = words.sample(random) + "." + words.sample(random);
         String sender = name + "@" + domain;
@@ -67,7 +67,7 @@ final class HeaderTemplates {
         };
         StringBuilder content = new StringBuilder("From: \"" + name.replace('.', ' ') + "\" <" + sender + ">\n"
                 + "Subject: " + (random.nextInt(3) == 0 ? "Re: " : "")
-                + words.buildPhrase(random, random.nextInt(3, 9)) + "\n"
+                + english.buildSubject(random) + "\n"
                 + "Date: " + date + "\n"
                 + "MIME-Version: 1.0\n"
                 + "X-Mailer: " + MAILERS.get(random.nextInt(MAILERS.size())) + "\n"

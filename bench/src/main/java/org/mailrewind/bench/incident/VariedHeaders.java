@@ -23,14 +23,16 @@ final class VariedHeaders {
 
     private final SplittableRandom random;
     private final Vocabulary words;
+    private final EnglishText english;
 
-    VariedHeaders(SplittableRandom random, Vocabulary words) {
+    VariedHeaders(SplittableRandom random, Vocabulary words, EnglishText english) {
         this.random = random;
         this.words = words;
+        this.english = english;
     }
 
     Template buildTemplate(MailKind kind) {
-        Template base = HeaderTemplates.buildTemplate(kind, random, words);
+        Template base = HeaderTemplates.buildTemplate(kind, random, words, english);
         List<String> fields = FIELD_BOUNDARY
                 .splitAsStream(new String(base.contentFields(), US_ASCII))
                 .map(this::varyField)

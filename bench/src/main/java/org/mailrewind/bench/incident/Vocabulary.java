@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Invented words with Zipf frequencies. Consonants and vowels alternate, so no filter key occurs by chance. */
+/** Invented names with Zipf frequencies. Consonants and vowels alternate, so no filter key occurs by chance. */
 final class Vocabulary {
     private static final int WORD_COUNT = 20_000;
     private static final String CONSONANTS = "bcdfghlmnprstvwy";

@@ -81,9 +81,9 @@ class IncidentTest {
         assertThat(bodySizes.getAverage()).isCloseTo(bodyBytes, withinPercentage(8));
     }
 
-    /** The checksums come from the generator of release 0.1.0, with whose figures later ones are compared. */
+    /** Figures are comparable only while these checksums of release 0.4.0 hold. */
     @ParameterizedTest
-    @CsvSource({"false, 200, 4014548633", "true, 72750, 1805993020"})
+    @CsvSource({"false, 200, 3877908912", "true, 72750, 3892372978"})
     void theStandardIncidentKeepsItsMailAndScripts(boolean testsBody, int bodyBytes, long expectedChecksum)
             throws IOException {
         Incident incident = new Incident(1, 0, 1, bodyBytes, testsBody);
