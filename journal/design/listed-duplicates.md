@@ -15,4 +15,4 @@ The first attempt failed because the returned message is the upload's source. Th
 name: that takes the returned message out of its home. The third drops flags that are written to the replaced message's UID.
 
 The rules stay. Each attempt that helps loses mail or flags, and adds a special case. The one loss in every row is the specification's limit for an
-upload with other bytes, in which the user has deleted both editions.
+upload with other bytes, in which the user has deleted both editions. It was [fixed later](../bugs/edition-1-reliance-across-families.md).

@@ -381,7 +381,7 @@ def count_failed_examples(rule: Rule) -> int:
     for case in ALL_CASES:
         try:
             failure_count += run_steps(case.steps, [rule]) != case.expected
-        except AssertionError:
+        except (AssertionError, IndexError):  # IndexError: a step found no message to upload.
             failure_count += 1
     return failure_count
 

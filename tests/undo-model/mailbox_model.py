@@ -79,6 +79,7 @@ class Rule(Enum):
     RETURN_IN_REPLAY = auto()
     RELIANCE = auto()
     RELIANCE_ON_KEPT_MESSAGE = auto()
+    RELIANCE_ON_EDITION = auto()
     SEVERAL_MESSAGES = auto()
     DUPLICATE_LIMIT = auto()
     LIMIT_KEEPS_EXISTING_DUPLICATES = auto()
@@ -180,6 +181,7 @@ class Verb:
     created: tuple[tuple[int, Message], ...] = ()  # APPEND, RESTORE: the family id and the message of each ordinal.
     restored_ids: tuple[MessageId, ...] = ()  # RESTORE: the removed message of each ordinal, which identifies its email.
     is_import: bool = False  # APPEND.
+    edition_of: int = 0  # APPEND: a family with the same Message-ID as the new one.
     script: Script | None = None  # DELIVER: the site filter. SET_SCRIPT: the user's script.
     email_id: int = 0  # DELIVER: the position of the first delivery.
     duplicate_id: int | None = None
@@ -243,11 +245,14 @@ class FamilyTimeline:
         if named and (verb.kind in REMOVALS or named[0].is_forwarded) and self.is_enabled(Rule.RETURN_LIVE):
             self.return_message()
 
-    def replay_record(self, position: int, previous: Record, record: Record, step: PlanStep) -> None:
+    def replay_record(self, position: int, previous: Record, record: Record, step: PlanStep, edition_ids: set[int]) -> None:
+        """`edition_ids` are the other families with the same Message-ID."""
         verb, folders = record.verb, step.context.folders
         before, after = previous.get_family(self.family_id), record.get_family(self.family_id)
         named = [item for item in verb.named if item.family_id == self.family_id]
         previous_messages = dict(self.messages)
+        deletes_edition = bool(before.list_kept_ids()) and not self.state.guard and self.is_enabled(Rule.RELIANCE_ON_EDITION) and any(
+            item.family_id in edition_ids and previous.families[item.family_id].messages[item.message_id].is_kept() for item in verb.named)
         if verb.kind is Kind.CUTOVER:
             self.restore_saved_images()
             self.remove_duplicates(before, folders)
@@ -260,8 +265,8 @@ class FamilyTimeline:
             self.start_guard(previous_messages, before, after)
         if after.list_kept_ids() and self.is_enabled(Rule.RETURN_IN_REPLAY):
             self.return_message()
-        if named and verb.is_deletion() and not step.is_cancelled and self.is_enabled(Rule.RELIANCE):
-            had_kept_message = any(message.is_kept() for message in previous_messages.values())
+        if (named or deletes_edition) and verb.is_deletion() and not step.is_cancelled and self.is_enabled(Rule.RELIANCE):
+            had_kept_message = deletes_edition or any(message.is_kept() for message in previous_messages.values())
             self.reinstate_relied_message(named, before, after, folders, had_kept_message)
         self.limits = after.count_messages() | (self.limits & self.state.count_messages())
 
@@ -547,6 +552,14 @@ class Mailbox:
         return [email_id for record in self.history
                 for email_id in ([record.verb.email_id] if record.step.is_redirected else record.verb.redirected_email_ids)]
 
+    def find_edition_ids(self, family_id: int) -> set[int]:
+        """Returns the other families with the Message-ID of `family_id`."""
+        first_ids: dict[int, int] = {}
+        for record in self.history:
+            if record.verb.edition_of:
+                first_ids[record.verb.created[0][0]] = first_ids.setdefault(record.verb.edition_of, record.verb.edition_of)
+        return {other_id for other_id, first_id in first_ids.items() if first_id == first_ids.get(family_id)} - {family_id}
+
     def find_start(self, position: int) -> int:
         """Rule 3: moves `position` back until it is inside no earlier undo's span."""
         if Rule.START_BEFORE_SPANS not in self.disabled_rules:
@@ -613,8 +626,9 @@ class Mailbox:
         families, revoked_ids = dict(live.families), self.find_revoked_ids(repair)
         for family_id, family_start in starts.items():
             timeline = FamilyTimeline(family_id, self.history[family_start - 1].get_family(family_id), self.disabled_rules, revoked_ids)
+            edition_ids = self.find_edition_ids(family_id)
             for position in range(max(family_start, family_id), len(self.history)):
-                timeline.replay_record(position, self.history[position - 1], self.history[position], plan[position])
+                timeline.replay_record(position, self.history[position - 1], self.history[position], plan[position], edition_ids)
             timeline.finish_replay(live.get_family(family_id), context.folders)
             families[family_id] = timeline.state
         if plan and not full_replay_start:

@@ -65,6 +65,8 @@ def execute_step(driver: Driver, step: str) -> None:
                 driver.open_message(item)
         case "append" | "append-altered":
             driver.append_copy(named[0], words[1], command == "append-altered")
+        case "append-edition":
+            driver.append_edition(named[0], words[1])
         case "append-new":
             driver.append_new_email(words[0])
         case "import-new" | "import-duplicate":

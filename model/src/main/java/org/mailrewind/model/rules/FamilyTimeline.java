@@ -61,12 +61,22 @@ public final class FamilyTimeline {
         }
     }
 
-    /** Replays a record, around which the live family was {@code before} and {@code after}. */
-    public void replayRecord(FamilyVerb verb, boolean isCancelled, Family before, Family after, RuleContext context) {
+    /**
+     * Replays a record, around which the live family was {@code before} and {@code after}.
+     *
+     * @param deletesEdition whether rule 10 applies because {@code verb} deletes another edition
+     */
+    public void replayRecord(
+            FamilyVerb verb,
+            boolean isCancelled,
+            boolean deletesEdition,
+            Family before,
+            Family after,
+            RuleContext context) {
         Verb action = verb.verb();
         boolean canStartGuard = isCancelled || action.hasCutover() || action.hasDeliver();
         Family previous = canStartGuard ? family.createCopy() : null;
-        boolean hadKeptMessage = family.hasKeptMessage();
+        boolean hadKeptMessage = deletesEdition || family.hasKeptMessage();
         if (action.hasCutover()) {
             SavedImages.restoreImages(this, context);
             limits.removeExcess(family, before, context);
@@ -81,7 +91,7 @@ public final class FamilyTimeline {
         if (after.hasKeptMessage()) {
             Guards.returnMessage(this, context);
         }
-        if (!isCancelled && !verb.operands().isEmpty() && Verbs.isDeletion(action)) {
+        if (!isCancelled && (deletesEdition || !verb.operands().isEmpty()) && Verbs.isDeletion(action)) {
             MissingMessages.reinstateReliedMessage(family, verb, before, after, hadKeptMessage, context);
         }
         limits = limits.computeNext(family, after, context);

@@ -78,7 +78,7 @@ public final class Families {
         if (createdId != 0 && table.findFamily(createdId) == null) {
             addFamily(createdId, outline.getPosition(), new Family());
         }
-        table.replayRecord(outline);
+        table.replayRecord(outline, source);
         if (context.keywordSets.needsCollection(context.messageCount)) {
             context.keywordSets.collectGarbage(table.listFamilies().stream());
         }
@@ -288,7 +288,7 @@ public final class Families {
         requests.clear();
         source.visitRecords(firstPosition - 1, outline -> {
             if (outline.getPosition() < planner.getSpans().getEndPosition()) {
-                loaded.replayRecord(outline);
+                loaded.replayRecord(outline, source);
             }
             if (context.keywordSets.needsCollection(context.messageCount)) {
                 context.keywordSets.collectGarbage(

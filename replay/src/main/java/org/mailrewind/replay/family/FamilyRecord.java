@@ -24,6 +24,9 @@ final class FamilyRecord {
 
     boolean createsEmail;
 
+    /** Whether the verb deletes a message of another family with the same Message-ID, which was kept live. */
+    boolean deletesEdition;
+
     FamilyRecord(FamilyReplay family) {
         this.family = family;
     }

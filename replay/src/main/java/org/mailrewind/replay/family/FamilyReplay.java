@@ -57,6 +57,10 @@ final class FamilyReplay {
     @Nullable
     FamilyRecord pendingRecord;
 
+    /** The index that has this family, or null. */
+    @Nullable
+    EditionIndex editionIndex;
+
     private final FamilyTimeline timeline;
     private Family live;
     private boolean hasRecordInEarlierReleaseSpan;
@@ -90,7 +94,7 @@ final class FamilyReplay {
             delivered = null;
         }
         context.messageCount -= getMessageCount();
-        timeline.replayRecord(verb, cancellingUndo != 0, live, after, rules);
+        timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);
         live = after;
         context.messageCount += getMessageCount();
         cachedResult = null;
@@ -109,6 +113,18 @@ final class FamilyReplay {
                 new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
         cachedResult = getMessageCount() > 1 || timeline.hasSavedImages() ? result : null;
         return result;
+    }
+
+    /** Returns a message that is kept live while the repaired family has neither a kept one nor a guard, or null. */
+    @Nullable
+    Message findUnprotectedMessage() {
+        Family repaired = timeline.getFamily();
+        return repaired.getGuard() != null || repaired.hasKeptMessage() || !live.hasKeptMessage()
+                ? null
+                : live.listMessages().stream()
+                        .filter(Message::isKept)
+                        .findFirst()
+                        .orElseThrow();
     }
 
     /** Returns whether there was a cached result. */

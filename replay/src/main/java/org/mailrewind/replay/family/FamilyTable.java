@@ -3,6 +3,7 @@ package org.mailrewind.replay.family;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,11 +16,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Message;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.ReplaySource;
 
 /** A set of families that are replayed together. It gives each record to those that it concerns, and parses no other record. */
 final class FamilyTable {
@@ -27,6 +30,7 @@ final class FamilyTable {
     private final Long2ObjectMap<FamilyReplay> familiesByEmail = new Long2ObjectOpenHashMap<>(4);
     private final List<FamilyRecord> parts = new ArrayList<>(0);
     private final LongConsumer partCreator = this::findPart;
+    private final EditionIndex editions = new EditionIndex();
 
     /** Includes every family that uses each folder. It is built for the first verb that acts on a whole folder. */
     private @Nullable Map<String, Set<FamilyReplay>> familiesByFolder;
@@ -62,6 +66,7 @@ final class FamilyTable {
         familiesByEmail.put(emailId, family);
         if (emailId == family.firstEmailId) {
             indexFolders(family);
+            indexEdition(family);
             markTouched(family);
         }
     }
@@ -77,12 +82,15 @@ final class FamilyTable {
         }
     }
 
-    void replayRecord(RecordOutline outline) {
+    void replayRecord(RecordOutline outline, ReplaySource source) {
         if (familiesByEmail.isEmpty()) {
             return;
         }
         outline.visitEmailIds(partCreator);
         listUnnamedFamilies(outline).forEach(this::getPart);
+        if (!editions.isEmpty() && isDeletion(outline)) {
+            addEditionParts(outline, source);
+        }
         if (parts.isEmpty()) {
             return;
         }
@@ -96,6 +104,7 @@ final class FamilyTable {
                 markTouched(part.family);
             }
             indexFolders(part.family);
+            indexEdition(part.family);
         }
         parts.clear();
     }
@@ -128,6 +137,48 @@ final class FamilyTable {
                         : takeFolderUsers(outline.readActionFolder());
             default -> List.of();
         };
+    }
+
+    private static boolean isDeletion(RecordOutline outline) {
+        return outline.getAction() != Verb.ActionCase.DELIVER
+                && outline.getAction() != Verb.ActionCase.FETCH
+                && Verbs.isDeletion(outline.parseRecord().getVerb());
+    }
+
+    /** Rule 10: gives the deletion to the other families with the Message-ID of a kept message that it names. */
+    private void addEditionParts(RecordOutline deletion, ReplaySource source) {
+        LongSet namedIds = new LongOpenHashSet();
+        deletion.parseRecord().getVerb().getMessagesList().forEach(named -> namedIds.add(named.getMessageId()));
+        for (MessageImages images : deletion.parseImages()) {
+            if (namedIds.contains(images.getMessageId())
+                    && Message.fromImage(images.getMessageId(), images.getEmailId(), images.getBefore())
+                            .isKept()) {
+                FamilyReplay deleted = familiesByEmail.get(images.getEmailId());
+                editions.takeEditions(images.getEmailId(), source, emailId -> addEditionPart(emailId, deleted));
+            }
+        }
+    }
+
+    /** Returns whether the email leaves the index. {@link #replayRecord} adds its family again if it is still unprotected. */
+    private boolean addEditionPart(long emailId, @Nullable FamilyReplay deleted) {
+        FamilyReplay family = familiesByEmail.get(emailId);
+        if (family == null) {
+            return true;
+        }
+        if (family.equals(deleted)) {
+            return false;
+        }
+        family.editionIndex = null;
+        getPart(family).deletesEdition = family.findUnprotectedMessage() != null;
+        return true;
+    }
+
+    private void indexEdition(FamilyReplay family) {
+        Message unprotected = editions.equals(family.editionIndex) ? null : family.findUnprotectedMessage();
+        if (unprotected != null) {
+            family.editionIndex = editions;
+            editions.addEmail(unprotected.emailId().value());
+        }
     }
 
     private void fillParts(RecordOutline outline) {

@@ -29,6 +29,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.systemtests.property.Forwards.Forward;
 import org.mailrewind.systemtests.property.Observation.FolderUid;
 import org.mailrewind.systemtests.reference.Change;
+import org.mailrewind.systemtests.reference.EmailBytes;
 import org.mailrewind.systemtests.reference.Entry;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
@@ -40,7 +41,7 @@ import org.mailrewind.systemtests.reference.Verb;
 /** The front-ends' requests. Each method sends one to the shard, does the same to the model, and compares them. */
 final class MailboxActions {
     /** Emails with equal numbers have the same Message-ID header. */
-    record Email(int number, int category) {
+    record Email(int number, int category) implements EmailBytes {
         int getThread() {
             return number % 3;
         }

@@ -70,9 +70,17 @@ final class UndoPropertyTest {
             Map.entry(Rule.DUPLICATE_LIMIT, 3),
             Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
 
-    /** None of the searched seeds has this case. */
-    private static final List<String> NEW_DISCARD_STEPS =
-            List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel");
+    /** None of the searched seeds has these cases. */
+    private static final Map<Rule, List<String>> FIXED_HISTORIES = Map.of(
+            Rule.RELIANCE_ON_EDITION,
+                    List.of(
+                            "deliver INBOX",
+                            "copy INBOX Trash",
+                            "X append-edition INBOX Work",
+                            "delete INBOX",
+                            "cancel"),
+            Rule.NO_DISCARD_OUTSIDE_RANGE,
+                    List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel"));
 
     @AfterAll
     static void checkMemoryIsReleased() {
@@ -141,8 +149,8 @@ final class UndoPropertyTest {
     @ParameterizedTest
     @EnumSource
     void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
-        List<String> steps = rule == Rule.NO_DISCARD_OUTSIDE_RANGE
-                ? NEW_DISCARD_STEPS
+        List<String> steps = FIXED_HISTORIES.containsKey(rule)
+                ? FIXED_HISTORIES.get(rule)
                 : Comparison.generateHistory(HISTORY_SEEDS.get(rule));
         try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
             assertThat(scenario.compareWithModel(Set.of()).findMismatch(steps)).isEmpty();

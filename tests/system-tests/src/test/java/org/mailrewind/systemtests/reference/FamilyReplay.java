@@ -23,7 +23,11 @@ final class FamilyReplay {
     }
 
     /** @param after the live family after {@code entry} */
-    void replayRecord(Entry entry, PlanStep step, Family after) {
+    void replayRecord(Entry entry, PlanStep step, Family after, boolean namesKeptEdition) {
+        boolean reliesOnEdition = namesKeptEdition
+                && timeline.guard == null
+                && live.hasKeptMessage()
+                && timeline.isEnabled(Rule.RELIANCE_ON_EDITION);
         timeline.position = entry.position();
         Family previous = new Family(new TreeMap<>(timeline.messages), timeline.guard);
         if (entry.verb() instanceof Verb.Cutover) {
@@ -45,9 +49,9 @@ final class FamilyReplay {
         }
         if (entry.verb().isDeletion()
                 && !step.isCancelled()
-                && !timeline.listNamedMessages(entry).isEmpty()
+                && (reliesOnEdition || !timeline.listNamedMessages(entry).isEmpty())
                 && timeline.isEnabled(Rule.RELIANCE)) {
-            reinstateReliedMessage(entry, step, after, previous.hasKeptMessage());
+            reinstateReliedMessage(entry, step, after, reliesOnEdition || previous.hasKeptMessage());
         }
         Map<FolderContent, Integer> newLimits = countMessages(after);
         countMessages(timeline.getState())

@@ -101,7 +101,7 @@ final class History {
             for (int index = 0; index < entries.size(); index++) {
                 Family after = familiesAfterEntries.get(index).get(familyId);
                 if (after != null) {
-                    replay.replayRecord(entries.get(index), steps.get(index), after);
+                    replay.replayRecord(entries.get(index), steps.get(index), after, namesKeptEdition(index, familyId));
                 }
             }
             replay.finishReplay(plan.folders);
@@ -109,6 +109,16 @@ final class History {
             replayed.events().putAll(timeline.events);
         }
         return replayed;
+    }
+
+    /** Returns whether the entry at {@code index} names a message of another edition that was kept live. */
+    private boolean namesKeptEdition(int index, long familyId) {
+        return entries.get(index).messages().stream()
+                .anyMatch(named -> emails.isOtherEdition(named.emailId(), familyId)
+                        && familiesAfterEntries
+                                .get(index - 1)
+                                .get(emails.getFamilyId(named.emailId()))
+                                .isKept(named.key()));
     }
 
     private void countTargets(Entry entry, PlanStep step) {

@@ -112,14 +112,14 @@ public final class ReferenceMailbox {
      * @param content stands for the email's bytes
      */
     public long deliverEmail(
-            long firstEmailId, Object content, Filter.Header header, long filterVersion, Filter filter) {
+            long firstEmailId, EmailBytes content, Filter.Header header, long filterVersion, Filter filter) {
         Entry entry = createEntry(null, 0, plan.createDelivery(firstEmailId, header, filterVersion, filter), List.of());
         history.emails.addEmail(entry.getEmailId(), content);
         return applyLive(entry).getEmailId();
     }
 
     /** Logs an {@code Append}, and returns the email's id. {@code sources} has at most one element. */
-    public long appendEmail(String client, Verb.Append verb, Object content, List<Named> sources) {
+    public long appendEmail(String client, Verb.Append verb, EmailBytes content, List<Named> sources) {
         Set<MessageKey> unshownKeys = sources.stream()
                 .map(Named::key)
                 .filter(key -> !isBodyShown(key))

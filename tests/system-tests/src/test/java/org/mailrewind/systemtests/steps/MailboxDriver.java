@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.systemtests.reference.Contents;
+import org.mailrewind.systemtests.reference.EmailBytes;
 import org.mailrewind.systemtests.reference.Entry.Named;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.Repair;
@@ -12,7 +13,7 @@ import org.mailrewind.systemtests.reference.Verb;
 /** The requests to one new mailbox. */
 public interface MailboxDriver {
     /** Emails with equal numbers have the same Message-ID header. Equal editions of them have equal bytes. */
-    record Email(int number, int edition) {}
+    record Email(int number, int edition) implements EmailBytes {}
 
     /** The parts of a repair. Its range lies between two results of {@link #createPoint}. */
     record UndoRequest(

@@ -183,12 +183,12 @@ public final class StepRunner {
             case "expunge" ->
                 expungeMessages(
                         messages.stream().filter(named -> !named.isForwarded()).toList());
-            case "append", "append-altered" -> {
+            case "append", "append-altered", "append-edition" -> {
                 fetchBodies(first);
                 uploadMessage(
                         new Placement(first.getFirst().emailId(), "", Set.of()),
                         arguments.getFirst(),
-                        command.endsWith("altered"));
+                        !command.equals("append"));
             }
             default -> throw new IllegalArgumentException("unknown command=" + command);
         }

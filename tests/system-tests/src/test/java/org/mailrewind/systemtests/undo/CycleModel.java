@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.systemtests.reference.EmailBytes;
 import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.MessageKey;
 import org.mailrewind.systemtests.reference.Placement;
@@ -23,6 +24,8 @@ import org.mailrewind.systemtests.undo.ImapUser.Message;
  * client cannot know: where the cutover and each filter activation fell among them, and which responses showed a message.
  */
 final class CycleModel {
+    private record UniqueEmail(int number) implements EmailBytes {}
+
     private static final String CLIENT = "127.0.0.1";
     private static final Pattern FILTER_VERSION = Pattern.compile("filter version (\\d+)");
     private static final Pattern UNDO = Pattern.compile("undo u(\\d+)");
@@ -87,7 +90,7 @@ final class CycleModel {
                 assertThat(user.deliveredCategories).containsKey(emailId);
                 model.deliverEmail(
                         loggedEmailIds.add(emailId) ? 0 : emailId,
-                        emailId,
+                        new UniqueEmail(Math.toIntExact(emailId)),
                         new Filter.Header(user.deliveredCategories.get(emailId), 0),
                         version,
                         filtersByVersion.get(version));

@@ -1,0 +1,18 @@
+# edition-1: rule 10 stopped at the family
+
+Found by `check_clients.py`, in one of 200,000 histories. An upload with altered bytes has no source while the email has
+two messages, so it starts a new family. The user deleted the upload and relied on the original. A revert then gave the
+original its earlier `\Deleted` back. Rule 10 never saw the deletion, because that named another family. Cancelling the
+upload after the user has deleted the original lost the email in the same way.
+
+| Option | Result |
+| --- | --- |
+| The Message-ID alone joins a family. | Not built. A Sent edition would count as the kept message and prevent a return, which is undo-2 again. |
+| A skipped deletion guards a message that is kept live. | Not built. It covers that history, but not a client with current UIDs, or the cancellation. |
+| Rule 10 also reacts to uploaded editions. | Not built. Nothing records whether an email older than the history was uploaded. |
+| Rule 10 also reacts to any email with the same Message-ID. | Chosen. No loss in 200,000 histories; duplicates stay at 187, lost flags at 4 and lost moves at 2. |
+
+The clause reads only the other family's live state, so families are still replayed independently. `EditionIndex` reads
+an email row only while some family is kept live, and is neither kept nor guarded in the replay.
+
+Both histories are in `examples/past-losses.txt`. They end without a message if `RELIANCE_ON_EDITION` is disabled.
