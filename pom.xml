@@ -21,6 +21,8 @@
     <module>security</module>
     <module>shard</module>
     <module>coordinator</module>
+    <module>login</module>
+    <module>managesieve</module>
     <module>smtp</module>
     <module>imap</module>
     <module>admin</module>

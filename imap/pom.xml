@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>org.mailrewind</groupId>
-      <artifactId>mailrewind-security</artifactId>
+      <artifactId>mailrewind-login</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>org.mailrewind</groupId>
+      <artifactId>mailrewind-managesieve</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-imap</artifactId>
       <version>${project.version}</version>
     </dependency>

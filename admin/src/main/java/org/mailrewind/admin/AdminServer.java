@@ -17,6 +17,7 @@ import org.mailrewind.admin.routes.NodeRoutes;
 import org.mailrewind.admin.routes.NoticeRoutes;
 import org.mailrewind.admin.routes.OperationRoutes;
 import org.mailrewind.admin.routes.RecoveryRoutes;
+import org.mailrewind.admin.routes.ScriptRoutes;
 import org.mailrewind.admin.routes.UndoRoutes;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.StorageAgent;
@@ -34,6 +35,7 @@ public final class AdminServer implements Protocol {
             StorageAgent agent,
             ShardClient shardClient,
             boolean hasScanner,
+            boolean hasRelay,
             Supplier<String> scrapeMetrics) {
         this(tokens);
         Backend backend = new Backend(agent, shardClient);
@@ -44,6 +46,7 @@ public final class AdminServer implements Protocol {
         new MigrationRoutes(backend).register(router);
         new OperationRoutes(backend).register(router);
         new FilterRoutes(backend).register(router);
+        new ScriptRoutes(backend, hasRelay).register(router);
         new DeliveryRoutes(backend).register(router);
         new NoticeRoutes(backend).register(router);
         new UndoRoutes(backend, hasScanner).register(router);

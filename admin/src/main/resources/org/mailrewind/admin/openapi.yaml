@@ -239,6 +239,26 @@ paths:
     get:
       summary: "Export (admin token): an email's bytes"
       responses: {"200": {description: OK, content: {message/rfc822: {}}}}
+  /api/v1/mailboxes/{address}/scripts:
+    get:
+      summary: The mailbox's Sieve scripts, by name
+      responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
+  /api/v1/mailboxes/{address}/scripts/{name}:
+    get:
+      summary: One script. It needs an admin token.
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, source: {type: string}}}}}}}
+    put:
+      summary: Store or replace a script. An invalid one gets 400 with its line and column.
+      requestBody: {content: {application/json: {schema: {required: [source], properties: {source: {type: string}, activate: {type: boolean, default: false}}}}}}
+      responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
+    delete:
+      summary: Delete a script. The active one gets 409.
+      responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
+  /api/v1/mailboxes/{address}/active-script:
+    put:
+      summary: Choose the one active script
+      requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string, description: Empty for none}}}}}}
+      responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
   /api/v1/aliases/{alias}:
     put:
       summary: Deliver an address to a mailbox. An address with * gets 400.
@@ -584,6 +604,9 @@ components:
     Operation: {description: "OK. While `running`, the cluster continues by itself.", content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}}
     Undo: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Undo"}}}}
   schemas:
+    Scripts:
+      properties:
+        scripts: {type: array, items: {properties: {name: {type: string}, size_bytes: {type: integer}, active: {type: boolean}}}}
     Point:
       type: string
       description: An RFC 3339 time, a duration ago (`6h`, `1h30m`), `snapshot:NAME` or `filter:VERSION`
@@ -624,6 +647,7 @@ components:
               imaps_port: {type: integer, description: Zero without this listener}
               smtp_port: {type: integer, description: Zero without this listener}
               lmtp_port: {type: integer, description: Zero without this listener}
+              sieve_port: {type: integer, description: Zero without this listener}
               socketmap_port: {type: integer, description: Zero without this listener}
               coordinator: {type: boolean, description: Holds a coordinator replica}
               replicas: {type: integer}

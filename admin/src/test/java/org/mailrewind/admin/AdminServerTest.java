@@ -119,6 +119,7 @@ class AdminServerTest {
                 agent,
                 shards,
                 true,
+                false,
                 () -> "up 1\n");
         EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         RESOURCES.push(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));

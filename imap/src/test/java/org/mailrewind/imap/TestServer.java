@@ -29,7 +29,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OpenFolder;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
-import org.mailrewind.imap.session.Login;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;

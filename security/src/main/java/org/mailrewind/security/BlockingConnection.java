@@ -129,7 +129,8 @@ public final class BlockingConnection {
         if (inputs.isEmpty()) {
             channel.read();
         }
-        switch (inputs.poll(readDeadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        long remainingNs = readDeadlineNs - System.nanoTime();
+        switch (remainingNs > 0 ? inputs.poll(remainingNs, TimeUnit.NANOSECONDS) : null) {
             case null -> throw new SocketTimeoutException("the client's request timed out");
             case Data data -> buffer = data.bytes();
             case Signal.CLOSED -> throw new EOFException("the client has closed the connection");

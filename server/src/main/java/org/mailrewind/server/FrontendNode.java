@@ -17,6 +17,8 @@ import org.mailrewind.coordinator.node.FrontendAgent;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.imap.ImapOptions;
 import org.mailrewind.imap.ImapServer;
+import org.mailrewind.login.Authenticator;
+import org.mailrewind.managesieve.ManageSieveServer;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.security.Listener;
@@ -77,6 +79,11 @@ final class FrontendNode {
                 case IMAP -> imap;
                 case SMTP -> smtp;
                 case LMTP -> lmtp;
+                case MANAGESIEVE ->
+                    new ManageSieveServer(
+                            new Authenticator(shardClient, loginVerifier),
+                            configuration.relay().address() != null,
+                            mail.imapLoginTimeout());
                 case SOCKETMAP -> new SocketmapServer(shardClient, mail.hostname());
             };
             listeners.add(context.register(
@@ -134,6 +141,7 @@ final class FrontendNode {
                 case "imaps" -> description.setImapsPort(port);
                 case "smtp" -> description.setSmtpPort(port);
                 case "lmtp" -> description.setLmtpPort(port);
+                case "managesieve" -> description.setSievePort(port);
                 case "socketmap" -> description.setSocketmapPort(port);
                 default -> {}
             }

@@ -105,6 +105,7 @@ final class StorageNode {
                 agent,
                 shardClient,
                 configuration.scanner().url() != null,
+                configuration.relay().address() != null,
                 context.registry::scrape));
     }
 

@@ -91,10 +91,18 @@ final class Arguments {
         return source;
     }
 
-    /** The caller must not keep the result, whose memory is no longer reserved. */
+    interface ScriptCompiler<T> {
+        T compile(MemoryMeter memory) throws SieveSyntaxException;
+    }
+
     static SieveScript compileFilter(String source) {
+        return compileScript(memory -> SieveScript.compileNew(source, memory));
+    }
+
+    /** The caller must not keep the result, whose memory is no longer reserved. */
+    static <T> T compileScript(ScriptCompiler<T> compiler) {
         try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
-            return SieveScript.compileNew(source, new MemoryMeter(memory));
+            return compiler.compile(new MemoryMeter(memory));
         } catch (SieveSyntaxException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()))
                     .with("line", e.getLine())

@@ -108,6 +108,7 @@ final class ClusterJson {
                 .put("imaps_port", description.getImapsPort())
                 .put("smtp_port", description.getSmtpPort())
                 .put("lmtp_port", description.getLmtpPort())
+                .put("sieve_port", description.getSievePort())
                 .put("socketmap_port", description.getSocketmapPort())
                 .putObject("client_latency")
                 .put("requests", latency.getRequests())

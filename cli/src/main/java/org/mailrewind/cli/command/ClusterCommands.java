@@ -345,7 +345,8 @@ final class ClusterCommands extends BaseCommand {
                         "host",
                         "imap_port",
                         "smtp_port",
-                        "lmtp_port")
+                        "lmtp_port",
+                        "sieve_port")
                 + formatFindings("Problems", status.path("problems"))
                 + formatFindings("Warnings", status.path("warnings"));
     }

@@ -24,12 +24,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.Importer;
 import org.mailrewind.cli.migration.Importer.ExportedUids;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.migration.MaildirReader;
 import org.mailrewind.cli.migration.MboxReader;
+import org.mailrewind.cli.migration.ScriptImporter;
 import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
@@ -320,7 +322,7 @@ final class MailboxCommands extends BaseCommand {
             @Option(
                             names = "--mail-only",
                             description =
-                                    "Do not list the Maildir's filter scripts and ACLs, which are never imported.")
+                                    "Import no Sieve scripts, and do not list the other filters and ACLs, which are never imported.")
                     boolean isMailOnly)
             throws IOException, InterruptedException {
         List<SourceFolder> folders;
@@ -332,21 +334,28 @@ final class MailboxCommands extends BaseCommand {
         } else {
             throw createUsageError("give either --maildir DIRECTORY or --mbox FILE");
         }
-        Map<Path, String> omittedSettings =
-                maildir == null || isMailOnly ? Map.of() : SettingFiles.describeFiles(maildir);
+        SettingFiles settings = new SettingFiles();
+        // Mail that goes into a folder may be someone else's, whose forwards must not apply to this mailbox.
+        if (maildir != null && !isMailOnly && (folder == null || folder.equalsIgnoreCase("INBOX"))) {
+            settings.addFiles(maildir);
+        }
         getClient().waitForUpgrade("import");
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             result = new Importer(getClient(), address, keepsUids ? ExportedUids.KEEP : ExportedUids.RENEW, progress)
                     .importFolders(folders);
         }
-        omittedSettings.forEach((file, effect) -> result.withArrayProperty("failures")
-                .addObject()
-                .put("source", file.toString())
-                .put("error", effect + "; --mail-only accepts that"));
+        ScriptImporter.Result scripts =
+                ScriptImporter.importScripts(settings, new MailboxScripts(getClient(), address));
+        result.put("scripts", scripts.importedCount());
+        scripts.errors()
+                .forEach((file, effect) -> result.withArrayProperty("failures")
+                        .addObject()
+                        .put("source", file.toString())
+                        .put("error", effect + "; --mail-only accepts that"));
         printResult(
                 result,
-                _ -> formatFields(result, "folders", "imported", "existing", "warnings")
+                _ -> formatFields(result, "folders", "imported", "existing", "scripts", "warnings")
                         + formatSection("Not imported", result.path("failures"), "source", "error"));
         return reportFailures(result, "imported");
     }

@@ -46,6 +46,7 @@ public final class RootCommand {
             MailboxCommands.class,
             AliasCommands.class,
             FilterCommands.class,
+            SieveCommands.class,
             SnapshotCommands.class,
             UndoCommands.class,
             NoticeCommands.class,

@@ -14,7 +14,7 @@ record PortLayout(int basePort) {
     static final int MAX_STORAGE_NODES = 50;
     static final int MAX_FRONTENDS = 16;
     private static final List<String> FRONTEND_SERVICES = List.of("imap", "smtp", "lmtp", "admin", "imaps", "smtps");
-    private static final List<String> OPTIONAL_SERVICES = List.of("socketmap");
+    private static final List<String> OPTIONAL_SERVICES = List.of("managesieve", "socketmap");
     private static final List<String> STORAGE_SERVICES = List.of("rpc", "admin");
     private static final int FIRST_DEFAULT_PORT = 7400;
     private static final int LAST_DEFAULT_PORT = 9800;

@@ -13,13 +13,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mailrewind.model.FolderNames;
 
-/** Finds the filter scripts and access control lists of a Maildir's owner, which an import does not copy. */
+/** The filter scripts and access control lists of a Maildir's owner. */
 public final class SettingFiles {
-    private static final String SCRIPT_EFFECT =
+    private static final String ACTIVE_SCRIPT_FILE = ".dovecot.sieve";
+    static final String SCRIPT_EFFECT =
             "a filter script is not imported, so its rules, forwards and vacation replies stop";
     private static final String ACL_EFFECT = "an ACL is not imported, so only the owner has access to its folder";
     private static final Map<String, String> EFFECTS_BY_FILE_NAME = Map.of(
-            ".dovecot.sieve", SCRIPT_EFFECT,
             ".mailfilter", SCRIPT_EFFECT,
             ".procmailrc", SCRIPT_EFFECT,
             ".forward", SCRIPT_EFFECT,
@@ -29,14 +29,35 @@ public final class SettingFiles {
     /** Courier writes these entries for a folder that is not shared. */
     private static final String DEFAULT_ACL_ENTRY_PATTERN = "(owner|administrators)\\s.*";
 
-    private SettingFiles() {}
+    private final SortedMap<Path, Boolean> scripts = new TreeMap<>();
+    private final SortedMap<Path, String> omittedFiles = new TreeMap<>();
 
-    /**
-     * Returns the effect of omitting each such file, by its real path. The search covers the tree at {@code start} and, if
-     * that is the Maildir of a home directory, the files in that home directory.
-     */
-    public static SortedMap<Path, String> describeFiles(Path start) throws IOException {
-        SortedMap<Path, String> effects = new TreeMap<>();
+    /** Returns whether each Sieve script is the active one, by its real path. */
+    SortedMap<Path, Boolean> getScripts() {
+        return scripts;
+    }
+
+    /** Returns the effect of omitting each file that no import can copy. */
+    SortedMap<Path, String> getOmittedFiles() {
+        return omittedFiles;
+    }
+
+    /** Searches the tree at {@code start} and, if that is the Maildir of a home directory, the usual files beside it. */
+    public void addFiles(Path start) throws IOException {
+        addTree(start);
+        Path directory = start.toAbsolutePath().normalize();
+        if (MaildirTree.hasConventionalName(directory)) {
+            for (String name : EFFECTS_BY_FILE_NAME.keySet()) {
+                addFile(directory.resolveSibling(name));
+            }
+            addFile(directory.resolveSibling(ACTIVE_SCRIPT_FILE));
+            if (Files.isDirectory(directory.resolveSibling("sieve"))) {
+                addTree(directory.resolveSibling("sieve"));
+            }
+        }
+    }
+
+    private void addTree(Path start) throws IOException {
         Files.walkFileTree(
                 start, Set.of(FileVisitOption.FOLLOW_LINKS), FolderNames.MAX_DEPTH, new SimpleFileVisitor<>() {
                     @Override
@@ -48,24 +69,28 @@ public final class SettingFiles {
 
                     @Override
                     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                        addEffect(effects, file);
+                        addFile(file);
                         return FileVisitResult.CONTINUE;
                     }
                 });
-        Path directory = start.toAbsolutePath().normalize();
-        if (MaildirTree.hasConventionalName(directory)) {
-            for (String name : EFFECTS_BY_FILE_NAME.keySet()) {
-                addEffect(effects, directory.resolveSibling(name));
-            }
-        }
-        return effects;
     }
 
-    private static void addEffect(Map<Path, String> effects, Path file) throws IOException {
+    private void addFile(Path file) throws IOException {
         String name = file.getFileName().toString();
-        String effect = name.endsWith(".sieve") ? SCRIPT_EFFECT : EFFECTS_BY_FILE_NAME.get(name);
-        if (effect != null && Files.isRegularFile(file) && (!Files.isReadable(file) || hasSettings(file))) {
-            effects.put(file.toRealPath(), effect);
+        String effect = EFFECTS_BY_FILE_NAME.get(name);
+        if (name.endsWith(".sieve")) {
+            // Dovecot marks the active script with a link, whose name is configurable.
+            if (Files.isRegularFile(file)) {
+                scripts.merge(
+                        file.toRealPath(),
+                        name.equals(ACTIVE_SCRIPT_FILE) || Files.isSymbolicLink(file),
+                        Boolean::logicalOr);
+            } else if (Files.isSymbolicLink(file)) {
+                omittedFiles.put(
+                        file, "the link to the active script is broken, so none was activated; use `sieve activate`");
+            }
+        } else if (effect != null && Files.isRegularFile(file) && (!Files.isReadable(file) || hasSettings(file))) {
+            omittedFiles.put(file.toRealPath(), effect);
         }
     }
 

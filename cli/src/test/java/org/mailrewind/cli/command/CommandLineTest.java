@@ -125,7 +125,7 @@ class CommandLineTest {
                 200,
                 "{'healthy': true, 'nodes': [{'role': 'frontend', 'imap_port': 143, 'smtp_port': 0, 'lmtp_port': 24}]}");
         assertThat(execute("cluster", "status")).isZero();
-        assertThat(output.toString()).containsPattern("143 +- +24\n");
+        assertThat(output.toString()).containsPattern("143 +- +24 +-\n");
     }
 
     @Test

@@ -7,11 +7,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
-import org.mailrewind.imap.session.Login;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.OverloadedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,6 +199,8 @@ public final class CommandDispatcher {
             case FAILURE_CODE_DAMAGED_EMAIL -> "CORRUPTION";
             default -> "UNAVAILABLE";
         };
-        return code == null ? Login.createRevokedError() : ImapException.no("[" + code + "] " + refusal.getMessage());
+        return code == null
+                ? ImapException.bye(Login.REVOCATION_MESSAGE)
+                : ImapException.no("[" + code + "] " + refusal.getMessage());
     }
 }

@@ -1,16 +1,12 @@
 package org.mailrewind.imap.command;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Base64;
-import org.mailrewind.imap.session.Login;
+import com.google.protobuf.ByteString;
 import org.mailrewind.imap.session.MailboxAccess;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
-import org.mailrewind.model.Address;
-import org.mailrewind.security.LoginVerifier;
+import org.mailrewind.login.Authenticator;
+import org.mailrewind.login.Credentials;
 
 /** STARTTLS, LOGIN and AUTHENTICATE PLAIN. */
 final class LoginCommands {
@@ -33,7 +29,7 @@ final class LoginCommands {
         byte[] password = reader.readStringBytes();
         return session -> {
             checkPrivacy(session);
-            return logIn(session, login, password);
+            return logIn(session, new Credentials("", login, ByteString.copyFrom(password)));
         };
     }
 
@@ -57,22 +53,13 @@ final class LoginCommands {
 
     /** RFC 4616. A client cancels with {@code *}, which is not base64 and so gets the BAD that it expects. */
     private static String authenticatePlain(Session session, String base64) {
-        String[] fields;
+        Credentials credentials;
         try {
-            // ISO-8859-1 keeps the password's bytes, which an imported hash can have in any encoding.
-            fields = new String(Base64.getDecoder().decode(base64), ISO_8859_1).split("\0", -1);
+            credentials = Credentials.decodePlain(base64);
         } catch (IllegalArgumentException e) {
             throw ImapException.bad("Authentication cancelled, or the response is not base64");
         }
-        if (fields.length != 3) {
-            throw createLoginFailure();
-        }
-        String authorizationId = new String(fields[0].getBytes(ISO_8859_1), UTF_8);
-        String login = new String(fields[1].getBytes(ISO_8859_1), UTF_8);
-        if (!authorizationId.isEmpty() && !authorizationId.equalsIgnoreCase(login)) {
-            throw ImapException.no("[AUTHORIZATIONFAILED] A login cannot act as another");
-        }
-        return logIn(session, login, fields[2].getBytes(ISO_8859_1));
+        return logIn(session, credentials);
     }
 
     private static void checkPrivacy(Session session) {
@@ -81,34 +68,25 @@ final class LoginCommands {
         }
     }
 
-    private static String logIn(Session session, String login, byte[] password) {
-        Address address;
-        try {
-            address = new Address(login);
-        } catch (IllegalArgumentException e) {
-            throw createLoginFailure();
-        }
+    private static String logIn(Session session, Credentials credentials) {
         Session.Services services = session.getServices();
-        Login credentials = Login.readCurrent(services.client(), address);
-        LoginVerifier.Result result = MailboxAccess.awaitResult(services.loginVerifier()
-                .verifyLogin(
-                        address.getComparisonKey(),
-                        password,
-                        credentials.findPasswordHash(),
-                        session.getTransport().getClientAddress(),
-                        (name, cost) -> Login.chargeBucket(services.client(), name, cost)));
+        Authenticator.Result result = new Authenticator(services.client(), services.loginVerifier())
+                .authenticate(credentials, session.getTransport().getClientAddress(), MailboxAccess::awaitResult);
         return switch (result) {
-            case ACCEPTED -> {
-                session.authenticate(credentials);
-                credentials.upgradeWeakHash(services.loginVerifier(), password);
+            case Authenticator.Accepted accepted -> {
+                session.authenticate(accepted.login());
                 yield "[CAPABILITY " + session.getCapabilities() + "] Logged in";
             }
-            case REJECTED -> throw createLoginFailure();
-            case THROTTLED -> throw ImapException.no("[UNAVAILABLE] Too many login attempts; try again later");
+            case Authenticator.Refusal refusal ->
+                throw ImapException.no("[" + getResponseCode(refusal) + "] " + refusal.getMessage());
         };
     }
 
-    private static ImapException createLoginFailure() {
-        return ImapException.no("[AUTHENTICATIONFAILED] Wrong address or password");
+    private static String getResponseCode(Authenticator.Refusal refusal) {
+        return switch (refusal) {
+            case WRONG_CREDENTIALS -> "AUTHENTICATIONFAILED";
+            case OTHER_IDENTITY -> "AUTHORIZATIONFAILED";
+            case THROTTLED -> "UNAVAILABLE";
+        };
     }
 }

@@ -33,6 +33,7 @@ import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.Watch;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,13 +82,13 @@ public final class MailboxAccess {
 
     /** Throws a BYE if the login has been revoked and the shard would not refuse the command's requests for that. */
     public void checkLoginBeforeCommand() {
-        login.checkUnlessEnforced();
+        LoginChecks.checkUnlessEnforced(login);
     }
 
     /** Like {@link #checkLoginAfterCommand}, also for a command that failed before its first check. */
     public void checkLoginAfterFailure() {
         if (login.getEpoch() == 0) {
-            login.checkNotRevoked(UNENFORCED_CHECK_TIMEOUT);
+            LoginChecks.checkNotRevoked(login, UNENFORCED_CHECK_TIMEOUT);
         } else {
             checkLoginAfterCommand();
         }
@@ -96,7 +97,7 @@ public final class MailboxAccess {
     /** Throws a BYE if the login has been revoked and the command has sent no request that the shard could refuse. */
     public void checkLoginAfterCommand() {
         if (!sentRequest && login.getEpoch() != 0) {
-            login.checkNotRevoked(ShardClient.MAILBOX_TIMEOUT);
+            LoginChecks.checkNotRevoked(login, ShardClient.MAILBOX_TIMEOUT);
         }
     }
 

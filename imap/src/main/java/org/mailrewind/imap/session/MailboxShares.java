@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ImapException;
+import org.mailrewind.login.Login;
 
 /** Limits what the sessions of one mailbox use on this front-end. Thread-safe. */
 public final class MailboxShares {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.ResponseWriter;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.security.LoginVerifier;
 

@@ -3,6 +3,7 @@ package org.mailrewind.imap.session;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.OverloadedException;
 
 /** What one session holds of its front-end's memory, spool space and per-mailbox limits. */

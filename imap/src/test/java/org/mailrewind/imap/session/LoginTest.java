@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.login.Login;
 import org.mailrewind.model.Address;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
@@ -25,21 +26,23 @@ class LoginTest {
     private final Account.Builder account =
             Account.newBuilder().setAddress("ann@example.com").setPasswordHash("old");
     private final Login login = Login.readCurrent(
-            _ -> CompletableFuture.completedFuture(
-                    MailboxResponse.newBuilder().setAccount(account).build()),
-            new Address(account.getAddress()));
+                    _ -> CompletableFuture.completedFuture(
+                            MailboxResponse.newBuilder().setAccount(account).build()),
+                    new Address(account.getAddress()))
+            .join();
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
     void changedHashEndsTheSessionBeforeAndAfterTheUpgrade(long shardEpoch) {
         account.setPasswordHash("new").setLoginEpoch(shardEpoch);
-        assertThatThrownBy(login::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
+        assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(login))
+                .hasMessageStartingWith("The password has changed");
     }
 
     @Test
     void sessionWithTheCurrentHashAdoptsTheEpoch() {
         account.setLoginEpoch(3);
-        login.checkUnlessEnforced();
+        LoginChecks.checkUnlessEnforced(login);
         assertThat(login.getEpoch()).isEqualTo(3);
     }
 
@@ -48,18 +51,20 @@ class LoginTest {
     void onlyARehashKeepsTheSession(String newPassword, long shardEpoch, boolean isRehash) {
         account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
         Login weakLogin = Login.readCurrent(
-                _ -> CompletableFuture.completedFuture(
-                        MailboxResponse.newBuilder().setAccount(account).build()),
-                new Address(account.getAddress()));
+                        _ -> CompletableFuture.completedFuture(
+                                MailboxResponse.newBuilder().setAccount(account).build()),
+                        new Address(account.getAddress()))
+                .join();
         try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
             weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
             account.setPasswordHash(PasswordHashes.hashPassword(newPassword)).setLoginEpoch(shardEpoch);
 
             if (isRehash) {
-                weakLogin.checkUnlessEnforced();
+                LoginChecks.checkUnlessEnforced(weakLogin);
                 assertThat(weakLogin.getEpoch()).isEqualTo(shardEpoch);
             } else {
-                assertThatThrownBy(weakLogin::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
+                assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(weakLogin))
+                        .hasMessageStartingWith("The password has changed");
             }
         }
     }
@@ -68,15 +73,16 @@ class LoginTest {
     void wrappedHashKeepsTheSession() {
         account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
         Login weakLogin = Login.readCurrent(
-                _ -> CompletableFuture.completedFuture(
-                        MailboxResponse.newBuilder().setAccount(account).build()),
-                new Address(account.getAddress()));
+                        _ -> CompletableFuture.completedFuture(
+                                MailboxResponse.newBuilder().setAccount(account).build()),
+                        new Address(account.getAddress()))
+                .join();
         try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
             weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
             account.setPasswordHash(PasswordHashes.wrapIfWeak(account.getPasswordHash()))
                     .setLoginEpoch(1);
 
-            weakLogin.checkUnlessEnforced();
+            LoginChecks.checkUnlessEnforced(weakLogin);
 
             assertThat(weakLogin.getEpoch()).isOne();
         }
@@ -86,9 +92,10 @@ class LoginTest {
     @CsvSource({"1,rehashed", "0,old"})
     void sessionsShareALimitUntilThePasswordChanges(long firstEpoch, String laterHash) {
         Supplier<Login> readLogin = () -> Login.readCurrent(
-                _ -> CompletableFuture.completedFuture(
-                        MailboxResponse.newBuilder().setAccount(account).build()),
-                new Address(account.getAddress()));
+                        _ -> CompletableFuture.completedFuture(
+                                MailboxResponse.newBuilder().setAccount(account).build()),
+                        new Address(account.getAddress()))
+                .join();
         MailboxShares shares = new MailboxShares(1);
         account.setLoginEpoch(firstEpoch);
         shares.addSession(readLogin.get());
@@ -103,10 +110,15 @@ class LoginTest {
     void slowShardDoesNotLetARevokedSessionRunACommand() {
         Executor delayed = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
         Login slow = Login.readCurrent(
-                _ -> CompletableFuture.supplyAsync(
-                        () -> MailboxResponse.newBuilder().setAccount(account).build(), delayed),
-                new Address(account.getAddress()));
+                        _ -> CompletableFuture.supplyAsync(
+                                () -> MailboxResponse.newBuilder()
+                                        .setAccount(account)
+                                        .build(),
+                                delayed),
+                        new Address(account.getAddress()))
+                .join();
         account.setPasswordHash("new");
-        assertThatThrownBy(slow::checkUnlessEnforced).hasMessageStartingWith("The password has changed");
+        assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(slow))
+                .hasMessageStartingWith("The password has changed");
     }
 }

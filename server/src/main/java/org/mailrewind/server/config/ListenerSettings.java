@@ -12,7 +12,7 @@ import org.mailrewind.security.TlsMode;
 public record ListenerSettings(
         @Setting("The protocol.") MailProtocol protocol,
 
-        @Setting("The address to bind. On a non-loopback address, IMAP login requires TLS.")
+        @Setting("The address to bind. On a non-loopback address, a login requires TLS.")
         NodeAddress listen,
 
         @Setting("Default: `starttls` when the `tls` section is present, otherwise `none`.") @Nullable
@@ -35,6 +35,7 @@ public record ListenerSettings(
         IMAP,
         SMTP,
         LMTP,
+        MANAGESIEVE,
         SOCKETMAP
     }
 

@@ -56,7 +56,9 @@ class ModuleOrderTest {
 
     @Test
     void protocolModulesReachShardsOnlyThroughTheClient() {
-        forbidDependencies(List.of("imap", "smtp"), List.of("coordinator", "shard", "store", "raft", "replay"));
+        forbidDependencies(
+                List.of("imap", "smtp", "managesieve", "login"),
+                List.of("coordinator", "shard", "store", "raft", "replay"));
     }
 
     @Test

@@ -1,9 +1,8 @@
-package org.mailrewind.imap.session;
+package org.mailrewind.login;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
@@ -14,7 +13,6 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.LoginVerifier;
@@ -26,6 +24,9 @@ import org.mailrewind.security.PasswordHashes;
  * enforces that on every request, by the login epoch.
  */
 public final class Login {
+    public static final String REVOCATION_MESSAGE =
+            "The password has changed, or the mailbox has been deleted or recovered; log in again";
+
     /** The epoch of a mailbox whose logins have never been revoked. */
     private static final long INITIAL_EPOCH = 1;
 
@@ -50,14 +51,18 @@ public final class Login {
     }
 
     /** Reads the present credentials of the first spelling of {@code address} that has any. */
-    public static Login readCurrent(MailboxClient client, Address address) {
+    public static CompletableFuture<Login> readCurrent(MailboxClient client, Address address) {
+        CompletableFuture<Login> result =
+                CompletableFuture.completedFuture(new Login(client, address.value(), Account.getDefaultInstance()));
         for (Address spelling : address.listSpellings()) {
-            Account account = MailboxAccess.awaitResult(readAccount(client, spelling.value()));
-            if (!account.getPasswordHash().isEmpty()) {
-                return new Login(client, spelling.value(), account);
-            }
+            result = result.thenCompose(found -> found.passwordHash.isEmpty()
+                    ? readAccount(client, spelling.value())
+                            .thenApply(account -> account.getPasswordHash().isEmpty()
+                                    ? found
+                                    : new Login(client, spelling.value(), account))
+                    : CompletableFuture.completedFuture(found));
         }
-        return new Login(client, address.value(), Account.getDefaultInstance());
+        return result;
     }
 
     /** Implements {@link LoginVerifier.ClusterBuckets}. The bucket's name selects its shard. */
@@ -70,11 +75,6 @@ public final class Login {
                         .setChargeLoginBucket(ChargeLoginBucket.newBuilder().setCostMs((int) cost.toMillis()))
                         .build())
                 .thenApply(response -> Duration.ofMillis(response.getRefillMs()));
-    }
-
-    public static ImapException createRevokedError() {
-        return ImapException.bye(
-                "The password has changed, or the mailbox has been deleted or recovered; log in again");
     }
 
     /** Returns null for an unknown address, a deleted mailbox, an alias and a mailbox without a password. */
@@ -100,36 +100,26 @@ public final class Login {
         }
     }
 
-    String getAddress() {
+    public String getAddress() {
         return address;
     }
 
-    long getEpochAtLogin() {
+    public long getEpochAtLogin() {
         return epochAtLogin;
     }
 
-    long getEpoch() {
+    public long getEpoch() {
         return epoch;
     }
 
-    /**
-     * Call it before a command. While the shard enforces no epoch, it throws a BYE if the hash has changed, and fails like
-     * any request if the shard does not answer.
-     */
-    void checkUnlessEnforced() {
-        if (epoch == 0) {
-            MailboxAccess.awaitResult(readAccount(client, address).thenCompose(this::compareAccount));
-            throwIfRevoked();
-        }
+    /** Whether {@link #compareWithAccount} has found other credentials. The session must then end. */
+    public boolean isRevoked() {
+        return revoked;
     }
 
-    /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
-    void checkNotRevoked(Duration timeout) {
-        MailboxAccess.awaitResult(readAccount(client, address)
-                .thenCompose(this::compareAccount)
-                .exceptionally(_ -> null)
-                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
-        throwIfRevoked();
+    /** Reads the present credentials. While {@link #getEpoch} is zero the shard checks none, so call it before each command. */
+    public CompletableFuture<Void> compareWithAccount() {
+        return readAccount(client, address).thenCompose(this::compareAccount);
     }
 
     private CompletableFuture<Void> compareAccount(Account account) {
@@ -155,12 +145,6 @@ public final class Login {
                         && (!PasswordHashes.isWeak(hash) || PasswordHashes.isWrapped(hash))
                 ? verifier.apply(hash)
                 : CompletableFuture.completedFuture(hash.equals(passwordHash));
-    }
-
-    private void throwIfRevoked() {
-        if (revoked) {
-            throw createRevokedError();
-        }
     }
 
     /** Completes with an empty account for an unknown address, a deleted mailbox and an alias. */

@@ -1,0 +1,53 @@
+package org.mailrewind.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The requests for one mailbox's Sieve scripts. Each change returns what {@link #listScripts} does afterwards. */
+public record MailboxScripts(AdminClient client, String address) {
+    /** Returns {@code away} for {@code away.sieve}, and {@code dovecot} for {@code .dovecot.sieve}. */
+    public static String getDefaultName(Path file) {
+        return String.valueOf(file.getFileName()).replaceAll("^\\.|\\.sieve$", "");
+    }
+
+    public static Optional<String> findActiveName(JsonNode listing) {
+        return listing.path("scripts")
+                .valueStream()
+                .filter(script -> script.path("active").asBoolean())
+                .map(script -> script.path("name").asText())
+                .findFirst();
+    }
+
+    public JsonNode listScripts() throws IOException, InterruptedException {
+        return client.get(Resource.of("mailboxes", address, "scripts"));
+    }
+
+    public JsonNode getScript(String name) throws IOException, InterruptedException {
+        return client.get(getResource(name));
+    }
+
+    public JsonNode putScript(String name, String source, boolean activates) throws IOException, InterruptedException {
+        return client.send(
+                "PUT",
+                getResource(name),
+                Json.createObject().put("source", source).put("activate", activates));
+    }
+
+    /** An empty {@code name} deactivates the active script. */
+    public JsonNode activateScript(String name) throws IOException, InterruptedException {
+        return client.send(
+                "PUT",
+                Resource.of("mailboxes", address, "active-script"),
+                Json.createObject().put("name", name));
+    }
+
+    public JsonNode deleteScript(String name) throws IOException, InterruptedException {
+        return client.delete(getResource(name));
+    }
+
+    private Resource getResource(String name) {
+        return Resource.of("mailboxes", address, "scripts", name);
+    }
+}

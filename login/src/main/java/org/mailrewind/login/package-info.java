@@ -1,0 +1,2 @@
+/** Logins of mail users, for every protocol. */
+package org.mailrewind.login;

@@ -1,0 +1,193 @@
+package org.mailrewind.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.TestCluster;
+import org.mailrewind.systemtests.fixture.Transcript;
+
+/** Users' scripts through ManageSieve, the command line and an import, on a cluster without a relay. */
+class ManageSieveIT {
+    @AutoClose
+    private static final TestCluster CLUSTER =
+            TestCluster.start("--storage-nodes", "1", "--shards", "1", "--frontends", "1", "--tls");
+
+    private static final String SCRIPT = "require \"fileinto\";\r\nfileinto \"Archive\";\r\n";
+
+    @TempDir
+    private Path directory;
+
+    private String user;
+
+    @BeforeEach
+    void createMailbox() throws IOException {
+        user = CLUSTER.createMailbox();
+    }
+
+    @Test
+    void commandsChangeTheScripts() throws Exception {
+        try (Transcript sieve = openSession()) {
+            assertThat(exchangeCommand(sieve, "HAVESPACE \"a\" 100")).startsWith("OK");
+            assertThat(exchangeCommand(sieve, "putscript \"a\" " + formatLiteral(SCRIPT)))
+                    .startsWith("OK");
+            assertThat(exchangeCommand(sieve, "PUTSCRIPT \"b \\\"c\\\"\" \"keep;\""))
+                    .startsWith("OK");
+            assertThat(exchangeCommand(sieve, "SETACTIVE \"a\"")).startsWith("OK");
+            assertThat(exchangeCommand(sieve, "DELETESCRIPT \"a\"")).startsWith("NO (ACTIVE)");
+            assertThat(exchangeCommand(sieve, "RENAMESCRIPT \"a\" \"b \\\"c\\\"\""))
+                    .startsWith("NO (ALREADYEXISTS)");
+            assertThat(exchangeCommand(sieve, "RENAMESCRIPT \"a\" \"d\"")).startsWith("OK");
+            assertThat(exchangeCommand(sieve, "LISTSCRIPTS")).startsWith("\"b \\\"c\\\"\"\r\n\"d\" ACTIVE\r\nOK");
+            assertThat(exchangeCommand(sieve, "GETSCRIPT \"a\"")).startsWith("NO (NONEXISTENT)");
+            assertThat(exchangeCommand(sieve, "GETSCRIPT \"d\""))
+                    .startsWith("{" + SCRIPT.length() + "}\r\n" + SCRIPT + "\r\nOK");
+            assertThat(exchangeCommand(sieve, "SETACTIVE \"\"")).startsWith("OK");
+            assertThat(exchangeCommand(sieve, "DELETESCRIPT \"d\"")).startsWith("OK");
+            assertThat(exchangeCommand(sieve, "LOGOUT")).startsWith("OK");
+        }
+        assertThat(CLUSTER.run("sieve", "list", user).findValuesAsText("name")).containsExactly("b \"c\"");
+    }
+
+    @Test
+    void refusedCommandKeepsTheScriptAndTheSession() throws Exception {
+        CLUSTER.run("sieve", "put", user, CLUSTER.writeFile("\uFEFF" + SCRIPT), "--name", "a/b", "--activate");
+        try (Transcript sieve = openSession()) {
+            String put = "PUTSCRIPT \"a/b\" ";
+            assertThat(exchangeCommand(sieve, put + formatLiteral("keep;\r\nkept;")))
+                    .startsWith("NO \"line 2, column 1");
+            assertThat(exchangeCommand(sieve, put + formatLiteral("redirect \"a@example.org\";")))
+                    .startsWith("NO")
+                    .contains("relay.address");
+            assertThat(exchangeCommand(sieve, put + formatLiteral("LOGOUT\r\n".repeat(30_000))))
+                    .startsWith("NO (QUOTA/MAXSIZE)");
+            assertThat(exchangeCommand(sieve, put + formatLiteral("# ä")))
+                    .startsWith("NO")
+                    .contains("UTF-8");
+            assertThat(exchangeCommand(sieve, put + "\"keep;")).startsWith("NO").contains("closing quote");
+            assertThat(exchangeCommand(sieve, "HAVESPACE \"a\" 4000000000")).startsWith("NO (QUOTA/MAXSIZE)");
+            assertThat(exchangeCommand(sieve, "NOOP \"t\"")).startsWith("OK (TAG \"t\")");
+        }
+        assertThat(CLUSTER.run("sieve", "get", user).get("source").asText()).isEqualTo(SCRIPT);
+    }
+
+    @Test
+    void scriptsNeedTheCurrentPassword() throws Exception {
+        try (Transcript sieve = new Transcript(CLUSTER.getAddress("sieve", 0))) {
+            assertThat(readResponse(sieve))
+                    .contains("\"SASL\" \"PLAIN\"", "\"STARTTLS\"", " include ")
+                    .doesNotContain("vacation");
+            assertThat(exchangeCommand(sieve, "AUTHENTICATE \"PLAIN\" " + formatCredentials("wrong")))
+                    .startsWith("NO");
+            assertThat(exchangeCommand(sieve, "LISTSCRIPTS")).startsWith("NO");
+            sieve.sendLine("AUTHENTICATE \"plain\"");
+            assertThat(sieve.readLine()).isEqualTo("\"\"");
+            assertThat(exchangeCommand(sieve, formatCredentials(TestCluster.PASSWORD)))
+                    .startsWith("OK");
+
+            CLUSTER.createAdminClient()
+                    .send(
+                            "PATCH",
+                            Resource.of("mailboxes", user),
+                            Json.createObject().put("password", "{PLAIN}another"));
+
+            assertThat(exchangeCommand(sieve, "PUTSCRIPT \"a\" \"keep;\"")).startsWith("BYE");
+        }
+        assertThat(CLUSTER.run("sieve", "list", user).get("scripts")).isEmpty();
+    }
+
+    @Test
+    void sieveConnectUploadsOverTls() throws Exception {
+        Process process = new ProcessBuilder(
+                        "sieve-connect",
+                        "--nosrv",
+                        "--server",
+                        "localhost",
+                        "-4",
+                        "--port",
+                        Integer.toString(CLUSTER.getAddress("sieve", 0).getPort()),
+                        "--tlscafile",
+                        CLUSTER.getDirectory().resolve("tls/ca.crt").toString(),
+                        "--user",
+                        user,
+                        "--passwordfd",
+                        "0",
+                        "--localsieve",
+                        CLUSTER.writeFile(SCRIPT),
+                        "--remotesieve",
+                        "main",
+                        "--upload")
+                .redirectInput(
+                        Path.of(CLUSTER.writeFile(TestCluster.PASSWORD + "\n")).toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(CLUSTER.run("sieve", "get", user, "main").get("source").asText())
+                .isEqualTo(SCRIPT);
+    }
+
+    @Test
+    void importCopiesDovecotsScriptsAndReplacesNone() throws Exception {
+        String maildir = Files.createDirectories(directory.resolve("Maildir/cur"))
+                .getParent()
+                .toString();
+        Path scripts = Files.createDirectory(directory.resolve("sieve"));
+        Files.writeString(scripts.resolve("old.sieve"), "");
+        Files.createSymbolicLink(
+                directory.resolve(".dovecot.sieve"), Files.writeString(scripts.resolve("main.sieve"), SCRIPT));
+
+        assertThat(CLUSTER.run("mailbox", "import", user, "--maildir", maildir, "--folder", "Bob")
+                        .get("scripts")
+                        .asInt())
+                .isZero();
+        assertThat(CLUSTER.run("mailbox", "import", user, "--maildir", maildir)
+                        .get("scripts")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(CLUSTER.run("sieve", "get", user).get("name").asText()).isEqualTo("main");
+
+        CLUSTER.run("sieve", "put", user, CLUSTER.writeFile("keep;"), "--name", "old", "--activate");
+        CommandResult repeat = CLUSTER.execute("mailbox", "import", user, "--maildir", maildir);
+
+        assertThat(repeat.exitStatus()).isEqualTo(1);
+        assertThat(repeat.stdout()).contains("a different script named old").doesNotContain("main.sieve");
+        assertThat(CLUSTER.run("sieve", "get", user).get("source").asText()).isEqualTo("keep;");
+    }
+
+    private Transcript openSession() throws IOException {
+        Transcript sieve = new Transcript(CLUSTER.getAddress("sieve", 0));
+        readResponse(sieve);
+        assertThat(exchangeCommand(sieve, "AUTHENTICATE \"PLAIN\" " + formatCredentials(TestCluster.PASSWORD)))
+                .startsWith("OK");
+        return sieve;
+    }
+
+    private String formatCredentials(String password) {
+        return '"' + Base64.getEncoder().encodeToString(("\0" + user + "\0" + password).getBytes(UTF_8)) + '"';
+    }
+
+    private static String formatLiteral(String text) {
+        return "{" + text.length() + "+}\r\n" + text;
+    }
+
+    private static String exchangeCommand(Transcript sieve, String command) throws IOException {
+        sieve.sendLine(command);
+        return readResponse(sieve);
+    }
+
+    private static String readResponse(Transcript sieve) throws IOException {
+        return String.join("\r\n", sieve.readUntil(line -> line.matches("(OK|NO|BYE) .*")));
+    }
+}
