@@ -113,7 +113,9 @@ final class ScriptCommands {
         try {
             var _ = UserScript.compileNew(source, server.hasRelay(), new MemoryMeter(memory));
         } catch (SieveSyntaxException | MemoryMeter.LimitExceededException e) {
-            throw CommandException.createRefusal("", String.valueOf(e.getMessage()));
+            // Roundcube's editor marks the line of an error that has "line N:".
+            String message = String.valueOf(e.getMessage()).replaceFirst(", column", ": column");
+            throw CommandException.createRefusal("", message);
         } catch (OverloadedException e) {
             throw createUnavailableError();
         }

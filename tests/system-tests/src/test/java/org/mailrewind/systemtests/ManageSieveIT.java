@@ -65,7 +65,7 @@ class ManageSieveIT {
         try (Transcript sieve = openSession()) {
             String put = "PUTSCRIPT \"a/b\" ";
             assertThat(exchangeCommand(sieve, put + formatLiteral("keep;\r\nkept;")))
-                    .startsWith("NO \"line 2, column 1");
+                    .startsWith("NO \"line 2: column 1");
             assertThat(exchangeCommand(sieve, put + formatLiteral("redirect \"a@example.org\";")))
                     .startsWith("NO")
                     .contains("relay.address");
