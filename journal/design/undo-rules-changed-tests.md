@@ -57,7 +57,7 @@ All are in `RuleDetailsTest`, except the first. The names are those of 0.3.0.
 `ReplayPropertyTest` compared each undo with `FullReplay`, which ran the old rules over a whole mailbox. It now compares
 with a verification from position 0. A tester (a model) that wrote none of the rules compared its checks with those of 0.3.0:
 
-| Lost check | `UndoPropertyTest` | Restored in the unmerged `cutover-oracle.patch` |
+| Lost check | `UndoPropertyTest` | Restored in `CutoverOracle` |
 | --- | --- | --- |
 | A shown message keeps its ids | Requires only some message with its bytes, and equality with the port | Yes, per message |
 | `filter` or `verb-cancelled` | Accepts either if a cutover follows the cancelled verb | Yes. Either is accepted only if an earlier repair also cancels that verb, or it changed the message without naming or creating it. |
@@ -67,9 +67,16 @@ with a verification from position 0. A tester (a model) that wrote none of the r
 | Undos of rules versions 1 and 2 | | No: those left replay. |
 
 The restored checks detect two mutations within 1,000 histories: a reason that ignores cancelled verbs, and a `Fetch` that never reinstates.
-**One of 37,502 histories still fails**, and is unresolved: seed 16657 with `ConfirmSeen` lacks the shown message 29.0.
 Their first version failed for seeds 3597 and 4607, where a cutover removes a shown duplicate together with its folder.
 Rule 11 specifies that, and another message has the bytes, so the check allows it.
+
+Seed 16657 with `ConfirmSeen` is the same case at an *earlier* cutover, and the oracle was wrong. The user copies 6.0 from INBOX to Junk
+(29.0), renames a folder to Old, moves the copy there, and flags it. Undo 5 cancels the rename and the move, so rule 4 takes the flagged
+copy from Junk to INBOX, beside 6.0. At undo 4's replayed cutover it is excess and Old is missing, so rule 11 removes it. A later `Copy`
+creates Old again, and the oracle looked for the folder only after the new cutover. The email keeps 6.0, and the notice lists the compensation.
+
+The oracle now computes the repaired timeline's folders, and applies the exception at each cutover. Exempting every message whose
+email has another one would also pass, but would no longer check that ids survive.
 
 ## Verdicts on the three unlisted results
 

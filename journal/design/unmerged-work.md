@@ -1,6 +1,6 @@
-# Two patches that wait for a tester
+# A patch that waits for a tester
 
-Both apply to 074698d1 with `git apply --3way`.
+It applies to 074698d1 with `git apply --3way`.
 
 ## `full-stop-upgrades.patch`
 
@@ -12,9 +12,3 @@ release's log tail. It was finished too late for an independent check, and it de
 - Not run: most of the converted scripts. Their docstrings' version numbers were replaced mechanically.
 - To try: an old peer that is paused during the 2 s check at the start; a forced recovery below level 3; a password change at level 1.
 - `PicocliUpgrade` stays: a start takes 8 to 16% more CPU time without it.
-
-## `cutover-oracle.patch`
-
-It restores the checks of shown messages, reasons and discard marks that `ReplayPropertyTest` lost with the new rules. One of
-37,502 histories fails: seed 16657 with `ConfirmSeen` lacks a shown, opened copy. Rule 11 at an earlier cutover is the suspect,
-and a bug in the product is not excluded. See [the changed tests](undo-rules-changed-tests.md).

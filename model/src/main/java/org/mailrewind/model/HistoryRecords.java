@@ -8,7 +8,7 @@ import org.mailrewind.model.proto.Verb;
 
 /** What follows from a history record alone, at every feature level. */
 public final class HistoryRecords {
-    static final FlagSet NOTICE_FLAGS =
+    public static final FlagSet NOTICE_FLAGS =
             FlagSet.newBuilder().addKeywords(Flags.UNDO_NOTICE_KEYWORD).build();
 
     private HistoryRecords() {}

@@ -35,7 +35,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.MailboxContents.Placement;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 
-/** Plays one seeded history with several undos, and checks at each that replaying the affected families equals replaying everything. UndoPropertyTest checks the rules themselves. */
+/** Plays one seeded history with several undos, and checks at each that replaying the affected families equals replaying everything. CutoverOracle and UndoPropertyTest check the rules themselves. */
 final class RandomHistory {
     private final SplittableRandom random;
     private final TestMailbox mailbox = new TestMailbox();
@@ -219,12 +219,15 @@ final class RandomHistory {
         MailboxDiff diff = mailbox.runUndo(repair);
         traffic.onCutover(diff);
 
+        CutoverOracle oracle = new CutoverOracle(mailbox);
+        oracle.checkReasons(diff);
         MailboxContents after = MailboxContents.of(mailbox.state);
         MessageId noticeId = MessageId.of(mailbox.position, 0);
         if (!mailbox.isDeleted()) {
             boolean hasNotice = after.messages().remove(noticeId) != null;
             assertEquals(!before.equals(after), hasNotice, "a notice exactly if something changed");
-
+            oracle.checkDiscardedEmails();
+            oracle.checkShownMessagesSurvive();
             checkMessageCounts();
         }
         boolean reportsStored = wasDeleted && !mailbox.isDeleted();

@@ -31,6 +31,11 @@ class ReplayPropertyTest {
         new RandomHistory(seed).checkUndoCycles();
     }
 
+    @Test
+    void keepsInvariantsWhenAnEarlierCutoverRemovesAShownDuplicate() {
+        new RandomHistory(16_657).checkUndoCyclesWithConfirmSeen();
+    }
+
     private static void checkHistories(Consumer<RandomHistory> check) {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT; seed++) {
             RandomHistory history = new RandomHistory(seed);

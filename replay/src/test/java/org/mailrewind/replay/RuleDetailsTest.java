@@ -426,6 +426,21 @@ class RuleDetailsTest extends ReplayScenario {
     }
 
     @Test
+    void reinstatedNoticeKeepsItsKeyword() {
+        mailbox.deliver("Junk");
+        repairFilter("Work");
+        MessageId noticeId = MessageId.of(mailbox.position, 0);
+        HistoryRecord purge = mailbox.log(TestVerbs.purge(), noticeId);
+        Repair cancellation = mailbox.createCancelRepair(purge.getPosition() - 1, purge);
+        mailbox.runUndo(cancellation);
+        mailbox.log(fetchMetadata(), noticeId);
+        mailbox.runUndo(mailbox.createRevertRepair(cancellation.undo()));
+        assertThat(mailbox.state.getMessage(noticeId).folder()).isEqualTo("Junk");
+        assertThat(mailbox.state.getMessage(noticeId).flags().getKeywordsList()).containsExactly("$UndoNotice");
+        assertMessages("Work");
+    }
+
+    @Test
     void costsNothingPerMessageThatTheRepairDoesNotChange() {
         for (int index = 0; index < 1000; index++) {
             openMessage(mailbox.deliver("Work"));

@@ -338,7 +338,7 @@ final class TestMailbox implements ReplaySource, RepairFilter {
         return ByteString.copyFromUtf8(findOriginal(id).toString());
     }
 
-    private EmailId findOriginal(EmailId id) {
+    EmailId findOriginal(EmailId id) {
         return originalsByEmail.getOrDefault(id, id);
     }
 }

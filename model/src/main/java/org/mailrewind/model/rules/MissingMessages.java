@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
@@ -55,6 +56,18 @@ final class MissingMessages {
                     : FolderNames.JUNK;
             family.putMessage(new Message(operand.id(), operand.emailId(), folder, Flags.NONE, false, 0));
             context.reportEvent(operand.id(), Event.REINSTATED);
+        }
+        restoreNoticeKeyword(family, operand.id(), live);
+    }
+
+    /** No client can add the keyword again, and a notice without it appears forged. */
+    private static void restoreNoticeKeyword(Family family, MessageId id, Family live) {
+        Message supplied = family.findMessage(id);
+        Message liveMessage = live.findMessage(id);
+        if (supplied != null
+                && liveMessage != null
+                && Flags.hasKeyword(liveMessage.flags(), Flags.UNDO_NOTICE_KEYWORD)) {
+            family.putMessage(supplied.withFlags(Flags.add(supplied.flags(), HistoryRecords.NOTICE_FLAGS)));
         }
     }
 

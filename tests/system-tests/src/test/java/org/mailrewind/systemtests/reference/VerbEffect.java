@@ -183,6 +183,13 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
             String folder = messages.isEmpty() ? JUNK : step.getFolderOrDefault(item.observedFolder(), JUNK);
             timeline.putMessage(item.key(), new Placement(item.emailId(), folder, Set.of()), FamilyTimeline.KEPT_SEEN);
         }
+        Placement supplied = messages.get(item.key());
+        Placement liveMessage = live.messages().get(item.key());
+        if (supplied != null && liveMessage != null && liveMessage.hasFlag(Placement.NOTICE)) {
+            Set<String> flags = new TreeSet<>(supplied.flags());
+            flags.add(Placement.NOTICE);
+            messages.put(item.key(), supplied.withFlags(flags));
+        }
     }
 
     /** Rule 6. */
