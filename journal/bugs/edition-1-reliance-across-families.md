@@ -16,3 +16,9 @@ The clause reads only the other family's live state, so families are still repla
 an email row only while some family is kept live, and is neither kept nor guarded in the replay.
 
 Both histories are in `examples/past-losses.txt`. They end without a message if `RELIANCE_ON_EDITION` is disabled.
+
+## Cost
+
+I guessed that the standard incident has no unprotected family. Its repair also moves phishing mail to Junk, so it does.
+In `StoredReplayBenchmark` (276,692 verbs, loaded machine, 2.4 µs of CPU per verb), parsing records to recognize deletions
+took 17% of the samples, and reading email rows 12%.
