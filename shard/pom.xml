@@ -45,6 +45,10 @@
       <artifactId>commons-codec</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-rpc</artifactId>
       <version>${project.version}</version>

@@ -49,7 +49,7 @@ public final class AdminServer implements Protocol {
         new ScriptRoutes(backend, hasRelay).register(router);
         new DeliveryRoutes(backend).register(router);
         new NoticeRoutes(backend).register(router);
-        new UndoRoutes(backend, hasScanner).register(router);
+        new UndoRoutes(backend, hasScanner, hasRelay).register(router);
     }
 
     private AdminServer(List<AdminToken> tokens) {

@@ -622,6 +622,8 @@ components:
         coordinator_leader: {type: [string, "null"]}
         shard_count: {type: integer}
         moving_shards: {type: integer}
+        outbox_entries: {type: integer, description: The outgoing mail that waits for the relay}
+        outbox_age_seconds: {type: integer, description: For how long the oldest outgoing mail has been due}
         leaderless_shards: {type: array, items: {type: integer}}
         degraded_shards: {type: array, items: {type: integer}}
         problems: {type: array, items: {type: string}, description: Each names its cause and the next step}
@@ -750,6 +752,7 @@ components:
         revert_undos: {type: array, items: {type: string}}
         notice: {$ref: "#/components/schemas/NoticeWording", description: Only in requests}
         rescan: {type: boolean, description: Asks the spam scanner again. Needs the node setting `scanner.url`.}
+        user_filter: {type: [string, "null"], description: The user's own Sieve script that should have run. The scope must be one mailbox.}
         rescan_if: {type: string, maxLength: 8192, description: A Sieve test that selects the deliveries. Implies `rescan`.}
         superseding_filter_version: {type: [integer, "null"], readOnly: true, description: A filter that was set after the repair and ends the range of its filter}
         override_later_filters:
@@ -853,6 +856,10 @@ components:
         changes_total: {type: integer}
         compensations: {type: integer}
         folder_changes: {type: integer}
+        script_changes: {type: integer, description: The changes to users' Sieve scripts}
+        late_forwards: {type: integer, description: The forwards that the fault prevented and that the commit queues}
+        withdrawn_mail: {type: integer, description: The unsent mail that the commit takes out of the outbox}
+        already_sent_mail: {type: integer, description: The sent mail that the repaired timeline would not have sent}
         skipped_mailboxes: {type: array, items: {type: string}}
         oversized_mailboxes:
           type: array

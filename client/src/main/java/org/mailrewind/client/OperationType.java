@@ -52,6 +52,7 @@ public enum OperationType {
                     ACTIVATE_SCRIPT,
                     DELETE_SCRIPT,
                     RENAME_SCRIPT,
+                    UPDATE_OUTBOX,
                     REHASH_PASSWORD -> WRITE;
         };
     }

@@ -50,7 +50,11 @@ public final class UndoTotalsBuilder {
                 .setMailboxesChanged(sums.getMailboxesChanged() + totals.getMailboxesChanged())
                 .setChanges(sums.getChanges() + totals.getChanges())
                 .setCompensations(sums.getCompensations() + totals.getCompensations())
-                .setFolderChanges(sums.getFolderChanges() + totals.getFolderChanges());
+                .setFolderChanges(sums.getFolderChanges() + totals.getFolderChanges())
+                .setScriptChanges(sums.getScriptChanges() + totals.getScriptChanges())
+                .setLateForwards(sums.getLateForwards() + totals.getLateForwards())
+                .setWithdrawnMail(sums.getWithdrawnMail() + totals.getWithdrawnMail())
+                .setAlreadySentMail(sums.getAlreadySentMail() + totals.getAlreadySentMail());
         totals.getChangeTotalsList().forEach(this::addChangeTotal);
         totals.getVerdictChangesList().forEach(this::addVerdictChange);
         totals.getUnchangedTotalsList()

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.Target;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 
@@ -13,6 +14,11 @@ import org.mailrewind.model.proto.Verdict;
 public final class Deliveries {
     /** A folder that gets one message of a delivery. */
     public record Placement(String folder, FlagSet flags) {}
+
+    /** The verdict of a filter without actions. */
+    public static final Verdict KEEP = Verdict.newBuilder()
+            .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
+            .build();
 
     private Deliveries() {}
 
@@ -100,5 +106,14 @@ public final class Deliveries {
             state.setDiscarded(emailId, placements.isEmpty());
         }
         return Verb.newBuilder().setDeliver(completed).build();
+    }
+
+    /** Returns the site filter's part of a recorded verdict. */
+    public static Verdict getSiteVerdict(Deliver deliver) {
+        return deliver.hasUserFilter() ? getSiteVerdict(deliver.getUserFilter()) : deliver.getVerdict();
+    }
+
+    public static Verdict getSiteVerdict(UserFilterRun run) {
+        return run.hasSiteVerdict() ? run.getSiteVerdict() : KEEP;
     }
 }

@@ -1,14 +1,20 @@
 package org.mailrewind.replay;
 
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verdict;
 
 /** The {@link Deliver} of a {@link RecordOutline}'s current record, parsed only as far as it is used. */
 public final class DeliveryOutline {
     private static final DecodingCache<Verdict> VERDICTS =
             new DecodingCache<>(bytes -> FieldScanner.parseMessage(Verdict.parser(), bytes, 0, bytes.length));
+
+    private static final DecodingCache<UserFilterRun> USER_FILTER_RUNS =
+            new DecodingCache<>(bytes -> FieldScanner.parseMessage(UserFilterRun.parser(), bytes, 0, bytes.length));
 
     private final FieldScanner in;
     private int start;
@@ -23,6 +29,8 @@ public final class DeliveryOutline {
     private long repeatOf;
     private boolean isDuplicate;
     private int folderCount;
+    private boolean followsRefusal;
+    private @Nullable UserFilterRun userFilter;
     private Verdict verdict = Verdict.getDefaultInstance();
 
     DeliveryOutline(FieldScanner in) {
@@ -42,6 +50,8 @@ public final class DeliveryOutline {
         repeatOf = 0;
         isDuplicate = false;
         folderCount = 0;
+        followsRefusal = false;
+        userFilter = null;
         verdict = Verdict.getDefaultInstance();
         for (in.offset = start; in.offset < end; ) {
             switch (in.readField(end)) {
@@ -54,6 +64,9 @@ public final class DeliveryOutline {
                 case Deliver.FILTER_VERSION_FIELD_NUMBER -> filterVersion = in.value;
                 case Deliver.REPEAT_OF_FIELD_NUMBER -> repeatOf = in.value;
                 case Deliver.DUPLICATE_FIELD_NUMBER -> isDuplicate = in.value != 0;
+                case Deliver.USER_FILTER_FIELD_NUMBER ->
+                    userFilter = USER_FILTER_RUNS.decodeRange(in.bytes, in.valueStart, in.offset);
+                case Deliver.FOLLOWS_REFUSAL_FIELD_NUMBER -> followsRefusal = in.value != 0;
                 case Deliver.FOLDERS_FIELD_NUMBER -> folderCount++;
                 default -> {}
             }
@@ -96,6 +109,21 @@ public final class DeliveryOutline {
 
     public Verdict getVerdict() {
         return verdict;
+    }
+
+    /** Returns the site filter's part of {@link #getVerdict}. */
+    public Verdict getSiteVerdict() {
+        return userFilter == null ? verdict : Deliveries.getSiteVerdict(userFilter);
+    }
+
+    /** Returns null if no script of the user ran. */
+    public @Nullable UserFilterRun getUserFilter() {
+        return userFilter;
+    }
+
+    /** Returns whether this is the system's repeat after a refused forward, on which no filter runs. */
+    public boolean followsRefusal() {
+        return followsRefusal;
     }
 
     public boolean isRepeat() {

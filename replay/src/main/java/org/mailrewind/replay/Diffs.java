@@ -14,7 +14,7 @@ public final class Diffs {
 
     /** A mailbox gets a notice exactly if its diff has a record that users can observe. */
     public static boolean needsNotice(MailboxDiff diff) {
-        return diff.getChangesCount() > 0 || diff.getFoldersCount() > 0;
+        return diff.getChangesCount() > 0 || diff.getFoldersCount() > 0 || diff.hasUserFilter();
     }
 
     /** Returns the folder before the cutover, or the empty string for a restored message. */

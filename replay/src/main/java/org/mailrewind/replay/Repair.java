@@ -16,6 +16,7 @@ import org.mailrewind.model.Verbs;
  * @param cancelledClients IP addresses from {@link ClientAddresses#encode}
  * @param clientRange bounds {@code cancelledClients}
  * @param rescanRange the deliveries that may have a new answer from the spam scanner, or null without a rescan
+ * @param userFilterRange the deliveries for which the repair replaces the user's script, or null
  */
 public record Repair(
         long undo,
@@ -26,7 +27,8 @@ public record Repair(
         Set<ByteString> cancelledClients,
         PositionRange clientRange,
         Set<Long> revertedUndos,
-        @Nullable PositionRange rescanRange) {
+        @Nullable PositionRange rescanRange,
+        @Nullable PositionRange userFilterRange) {
     /** The {@code cutoverEndPosition} of an undo whose commit has not finished. */
     public static final long OPEN = Long.MAX_VALUE;
 
@@ -60,6 +62,7 @@ public record Repair(
                 cancelledClients,
                 clientRange,
                 revertedUndos,
+                null,
                 null);
     }
 
@@ -70,7 +73,11 @@ public record Repair(
 
     /** Returns whether the repair can change a verdict. */
     public boolean refiltersDeliveries() {
-        return filterRange != null || rescanRange != null;
+        return filterRange != null || rescanRange != null || userFilterRange != null;
+    }
+
+    public boolean replacesUserFilter(long position) {
+        return userFilterRange != null && position > rewindPosition && userFilterRange.contains(position);
     }
 
     public boolean filtersDelivery(long position) {

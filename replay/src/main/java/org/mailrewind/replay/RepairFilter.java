@@ -19,7 +19,7 @@ public interface RepairFilter {
 
     /** Returns the verdict of the delivery's recorded filter version on the repaired timeline. */
     default Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
-        return delivery.getVerdict();
+        return delivery.getSiteVerdict();
     }
 
     /**
@@ -33,7 +33,7 @@ public interface RepairFilter {
             Predicate<String> folderExists,
             Predicate<String> liveFolderExists,
             LongPredicate isReverted) {
-        return delivery.getVerdict();
+        return delivery.getSiteVerdict();
     }
 
     /**
@@ -60,6 +60,11 @@ public interface RepairFilter {
 
     /** Describes the row of the only message that a new email got live. Null makes the cutover read that row. */
     default @Nullable DeliveredMessage describeMessage(DeliveryOutline delivery) {
+        return null;
+    }
+
+    /** Returns null while the mailbox has had no script on any timeline. */
+    default @Nullable UserFilterPlan getUserFilter() {
         return null;
     }
 }

@@ -32,7 +32,9 @@ public final class ReplayPlan {
 
         long revertedStart = findRevertedStart(open);
         // Where both ranges exist, they start at the same position.
-        PositionRange filterRange = open.filterRange() != null ? open.filterRange() : open.rescanRange();
+        PositionRange filterRange = open.filterRange() != null
+                ? open.filterRange()
+                : open.rescanRange() != null ? open.rescanRange() : open.userFilterRange();
         reasonStartPosition = filterRange == null
                 ? revertedStart
                 : Math.min(revertedStart, Math.max(open.rewindPosition(), filterRange.after()));

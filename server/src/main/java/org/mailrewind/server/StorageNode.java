@@ -24,6 +24,7 @@ import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
@@ -40,6 +41,8 @@ import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.server.config.ScannerSettings;
 import org.mailrewind.server.config.StorageSettings;
 import org.mailrewind.shard.ShardHost;
+import org.mailrewind.shard.outbox.OutboxService;
+import org.mailrewind.shard.outbox.RelayOptions;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.rescan.ScannerOptions;
@@ -81,6 +84,14 @@ final class StorageNode {
                 undo,
                 context.registry));
 
+        OutboxService outbox = context.register(new OutboxService(
+                new RelayOptions(
+                        configuration.relay().address(),
+                        configuration.relay().rejectDelay(),
+                        RelayOptions.DEFAULT_RETRY_INTERVAL),
+                shards.getReplicas(),
+                shardClient,
+                context.registry));
         StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());
         agentOptions.initialNodes().stream()
@@ -95,7 +106,7 @@ final class StorageNode {
                 rpcServer,
                 transport.getClient(),
                 shardClient,
-                new HostedReplicas(shards),
+                new HostedReplicas(shards, outbox),
                 context.registry));
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         agent.start();
@@ -147,7 +158,7 @@ final class StorageNode {
                 cluster.rebuildDelay());
     }
 
-    private record HostedReplicas(ShardHost host) implements ShardReplicas {
+    private record HostedReplicas(ShardHost host, OutboxService outbox) implements ShardReplicas {
         @Override
         public RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException {
             return host.startReplica(shard, initialVoters);
@@ -201,7 +212,14 @@ final class StorageNode {
 
         @Override
         public List<String> listWarnings() {
-            return host.listWarnings();
+            return Stream.concat(host.listWarnings().stream(), outbox.findWarning().stream())
+                    .toList();
+        }
+
+        @Override
+        public void describeOutbox(NodeReport.Builder report) {
+            report.setOutboxEntries(outbox.getEntryCount())
+                    .setOutboxAgeSeconds(outbox.getAge().toSeconds());
         }
     }
 }

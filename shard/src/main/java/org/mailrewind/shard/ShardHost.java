@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,6 +153,11 @@ public final class ShardHost implements AutoCloseable {
 
     PasswordHashWrapper createHashWrapper(UnaryOperator<String> wrapIfWeak) {
         return new PasswordHashWrapper(replicas.values(), wrapIfWeak);
+    }
+
+    /** Returns a live view of the running replicas. */
+    public Collection<? extends ShardAccess> getReplicas() {
+        return replicas.values();
     }
 
     /** Leaves the times of {@link #startMaintenance} to the caller, so that a simulation is repeatable. */

@@ -30,6 +30,8 @@ import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.maintenance.PasswordHashWrapper;
+import org.mailrewind.shard.outbox.OutboxService;
+import org.mailrewind.shard.outbox.RelayOptions;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.ShardUndo;
 
@@ -102,6 +104,10 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
             }
             return response;
         });
+    }
+
+    public OutboxService startOutbox(RelayOptions options) {
+        return new OutboxService(options, host.getReplicas(), this, new SimpleMeterRegistry());
     }
 
     List<String> listRecentAlerts() {

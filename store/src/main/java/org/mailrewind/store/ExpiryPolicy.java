@@ -59,7 +59,9 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                 && switch (key[Long.BYTES]) {
                     case Keys.EMAIL -> {
                         StoredEmail.Usage usage = StoredEmail.decode(value).usage();
-                        yield usage.messageCount() == 0 && usage.releasePosition() <= horizon;
+                        yield usage.messageCount() == 0
+                                && usage.releasePosition() <= horizon
+                                && (head.scriptPosition == 0 || !OutboxTable.hasQueuedEntry(shard.rows, key));
                     }
                     case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY -> isRedirectExpired(value);
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
@@ -67,6 +69,8 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                     case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->
                         isOlderThan(value, Math.max(shard.getDuplicateWindowMs(), DuplicateRecord.DEFAULT_WINDOW_MS));
                     case Keys.UPLOAD -> isUploadExpired(value);
+                    case Keys.OUTBOX_ENTRY -> OutboxTable.isExpired(value, shard);
+                    case Keys.VACATION_REPLY -> isOlderThan(value, 0);
                     case Keys.SCRIPT_SOURCE, Keys.SCRIPT_SET -> ScriptTable.isExpired(value, horizon);
                     case Keys.TRACKED_ID ->
                         new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();

@@ -11,6 +11,8 @@ public final class Keys {
     static final char COUNTERS = 'C';
     static final char COPY_STAGE = 'K'; // mailbox id
     static final char LOST_CONTENT = 'L';
+    static final char OUTBOX_QUEUE = 'O'; // milliseconds for a rejection or else zero, position, key of the entry
+    static final char OUTBOX_SIZE = 'S';
     static final char ACCOUNT = 'a'; // mailbox id
     static final char CLIENT = 'c'; // client id
     static final char DELIVERY_COUNT = 'd'; // bucket start, filter version, folder name
@@ -62,6 +64,9 @@ public final class Keys {
     // The values of the next two start with the position of the verb that ended their use, or zero.
     static final char SCRIPT_SOURCE = 'o'; // version
     static final char SCRIPT_SET = 'p'; // position
+
+    static final char OUTBOX_ENTRY = 'q'; // email id, kind, recipient
+    static final char VACATION_REPLY = 'r'; // hash; the value starts with the time at which it expires
 
     /** Above every tag. */
     static final char LAST = '~';

@@ -114,6 +114,7 @@ public final class Reclaimer {
                                 fields.readOrdered(),
                                 UploadTable.Upload.decode(value).chunkCount());
             case Keys.STAGED_RECORD -> shard.counters.retainedBytes -= CopyRecords.getRetainedBytes(key, value);
+            case Keys.OUTBOX_ENTRY -> OutboxQueue.removeEntry(rows, key, OutboxTable.decodeEntry(value));
             case Keys.FOLLOW_UP -> {
                 long undo = fields.readOrdered();
                 if (!fields.hasRemaining()) {

@@ -16,6 +16,7 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
+import org.mailrewind.sieve.UserScript;
 
 /** Parses the values that operators type. Every method throws {@link ApiException} with the accepted forms. */
 final class Arguments {
@@ -104,10 +105,24 @@ final class Arguments {
         try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
             return compiler.compile(new MemoryMeter(memory));
         } catch (SieveSyntaxException e) {
-            throw ApiException.invalid(String.valueOf(e.getMessage()))
-                    .with("line", e.getLine())
-                    .with("column", e.getColumn());
+            throw describeSyntaxError(e);
         }
+    }
+
+    /** Returns {@code source} if it is a valid script for a mailbox. */
+    static String checkUserScript(String source, boolean hasRelay) {
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
+            UserScript.compileNew(source, hasRelay, new MemoryMeter(memory));
+            return source;
+        } catch (SieveSyntaxException e) {
+            throw describeSyntaxError(e);
+        }
+    }
+
+    private static ApiException describeSyntaxError(SieveSyntaxException error) {
+        return ApiException.invalid(String.valueOf(error.getMessage()))
+                .with("line", error.getLine())
+                .with("column", error.getColumn());
     }
 
     /** Returns {@code source} if it is one valid Sieve test. */

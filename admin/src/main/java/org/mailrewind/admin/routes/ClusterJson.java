@@ -57,6 +57,18 @@ final class ClusterJson {
                         topology.getShardsList().stream()
                                 .filter(shard -> shard.getDepartingCount() > 0)
                                 .count());
+        List<NodeReport> reports = survey.listNodes().stream()
+                .flatMap(node -> survey.findReport(node).stream())
+                .toList();
+        json.put(
+                "outbox_entries",
+                reports.stream().mapToLong(NodeReport::getOutboxEntries).sum());
+        json.put(
+                "outbox_age_seconds",
+                reports.stream()
+                        .mapToLong(NodeReport::getOutboxAgeSeconds)
+                        .max()
+                        .orElse(0));
         json.set("leaderless_shards", Json.toArray(leaderlessShards));
         json.set("degraded_shards", Json.toArray(survey.listDegradedShards()));
         json.set("problems", Json.toArray(diagnosis.getProblems()));

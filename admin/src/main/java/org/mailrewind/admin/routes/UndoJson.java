@@ -103,7 +103,11 @@ final class UndoJson {
                 .put("mailboxes_changed", totals.getMailboxesChanged())
                 .put("changes_total", totals.getChanges())
                 .put("compensations", totals.getCompensations())
-                .put("folder_changes", totals.getFolderChanges());
+                .put("folder_changes", totals.getFolderChanges())
+                .put("script_changes", totals.getScriptChanges())
+                .put("late_forwards", totals.getLateForwards())
+                .put("withdrawn_mail", totals.getWithdrawnMail())
+                .put("already_sent_mail", totals.getAlreadySentMail());
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
@@ -240,6 +244,7 @@ final class UndoJson {
     private static ObjectNode describeRepair(Repair repair) {
         ObjectNode json = Json.createObject()
                 .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
+                .put("user_filter", repair.hasUserFilterSource() ? repair.getUserFilterSource() : null)
                 .put("override_later_filters", repair.getOverridesLaterFilters())
                 .put(
                         "superseding_filter_version",

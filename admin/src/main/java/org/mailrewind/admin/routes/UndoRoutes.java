@@ -43,8 +43,9 @@ import org.mailrewind.model.DomainNames;
  * The undo commands. Each logs one coordinator command; the coordinator's leader does the rest.
  *
  * @param hasScanner whether this node has the setting {@code scanner.url}
+ * @param hasRelay whether it has {@code relay.address}
  */
-public record UndoRoutes(Backend backend, boolean hasScanner) {
+public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) {
     private static final int MAX_LIST_LENGTH = 1_000;
     /** A shard that cannot answer this quickly does not delay the rewind; the coordinator waits for it instead. */
     private static final Duration POINT_CHECK_TIMEOUT = Duration.ofMillis(500);
@@ -54,6 +55,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
     private static final List<String> REPAIR_FIELDS = List.of(
             "filter",
             "override_later_filters",
+            "user_filter",
             "rescan",
             "rescan_if",
             "since",
@@ -286,6 +288,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner) {
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
+        fields.findText("user_filter").ifPresent(source -> {
+            backend.checkUpgraded("a repair of a user's script");
+            repair.setUserFilterSource(Arguments.checkUserScript(source, hasRelay));
+        });
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
         fields.findText("until")
                 .ifPresent(text -> repair.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));

@@ -320,7 +320,9 @@ final class ClusterCommands extends BaseCommand {
                         "feature_level",
                         "coordinator_leader",
                         "leaderless_shards",
-                        "degraded_shards")
+                        "degraded_shards",
+                        "outbox_entries",
+                        "outbox_age_seconds")
                 + formatSection(
                         "Storage nodes",
                         selectNodes(status, "storage"),

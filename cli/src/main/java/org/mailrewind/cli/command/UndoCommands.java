@@ -64,6 +64,14 @@ final class UndoCommands extends BaseCommand {
         Path filterFile;
 
         @Option(
+                names = "--user-filter",
+                paramLabel = "FILE",
+                description =
+                        "The user's own Sieve script that should have run. Needs exactly one --mailbox. Without --until, the commit adds it to the user's scripts and activates it.")
+        @Nullable
+        Path userFilterFile;
+
+        @Option(
                 names = "--override-later-filters",
                 description =
                         "Use --filter up to now, although that script was set after the rewind point and has since been replaced.")
@@ -85,7 +93,8 @@ final class UndoCommands extends BaseCommand {
         @Option(
                 names = "--since",
                 paramLabel = "POINT",
-                description = "Where --filter, --rescan and --cancel-client begin. Default: the rewind point.")
+                description =
+                        "Where --filter, --user-filter, --rescan and --cancel-client begin. Default: the rewind point.")
         @Nullable
         String since;
 
@@ -93,7 +102,7 @@ final class UndoCommands extends BaseCommand {
                 names = "--until",
                 paramLabel = "POINT",
                 description =
-                        "Where --filter, --rescan and --cancel-client end. A verb at exactly that time is included.")
+                        "Where --filter, --user-filter, --rescan and --cancel-client end. A verb at exactly that time is included.")
         @Nullable
         String until;
 
@@ -140,6 +149,7 @@ final class UndoCommands extends BaseCommand {
         ObjectNode toJson() throws IOException {
             ObjectNode body = Json.createObject()
                     .put("filter", filterFile == null ? null : readTextFile(filterFile))
+                    .put("user_filter", userFilterFile == null ? null : readTextFile(userFilterFile))
                     .put("override_later_filters", overrideLaterFilters ? true : null)
                     .put("rescan", rescan ? true : null)
                     .put("rescan_if", rescanCondition)

@@ -106,6 +106,10 @@ final class UndoText {
                         "mailboxes_changed",
                         "changes_total",
                         "folder_changes",
+                        "script_changes",
+                        "late_forwards",
+                        "withdrawn_mail",
+                        "already_sent_mail",
                         "compensations",
                         "skipped_mailboxes")
                 + RescanText.formatSummary(report.path("rescan"))

@@ -76,6 +76,9 @@ final class Queries {
         if (undo.getRepair().hasFilterSource()) {
             abridged.getRepairBuilder().setFilterSource("");
         }
+        if (undo.getRepair().hasUserFilterSource()) {
+            abridged.getRepairBuilder().setUserFilterSource("");
+        }
         return abridged.build();
     }
 

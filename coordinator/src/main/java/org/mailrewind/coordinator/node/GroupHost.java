@@ -16,6 +16,7 @@ import org.mailrewind.coordinator.driver.Coordinator;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.fence.Epochs;
@@ -118,6 +119,10 @@ final class GroupHost implements ShardReplicas {
     @Override
     public Optional<Duration> findScrubAge() {
         return shards.findScrubAge();
+    }
+
+    public void describeOutbox(NodeReport.Builder report) {
+        shards.describeOutbox(report);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
@@ -58,4 +59,7 @@ public interface ShardReplicas {
     default List<String> listWarnings() {
         return List.of();
     }
+
+    /** Adds the outgoing mail of the led shards to {@code report}. */
+    default void describeOutbox(NodeReport.Builder report) {}
 }

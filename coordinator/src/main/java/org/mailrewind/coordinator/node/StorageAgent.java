@@ -432,6 +432,7 @@ public final class StorageAgent implements AutoCloseable {
                 .setTimeDisputed(
                         clock.isDisputed() && findStampRefusal(() -> true).isPresent())
                 .addAllWarnings(groupHost.listWarnings());
+        groupHost.describeOutbox(status.getReportBuilder());
         groupHost.findScrubAge().ifPresent(age -> status.getReportBuilder().setScrubAgeSeconds(age.toSeconds()));
         findCoordinatorDigest().ifPresent(status::setCoordinatorDigest);
         findLeaderState()

@@ -149,6 +149,11 @@ final class AuditEntries {
                     .append(repair.getFilterSourceBytes().size())
                     .append(" bytes)");
         }
+        if (repair.hasUserFilterSource()) {
+            detail.append(" --user-filter (")
+                    .append(repair.getUserFilterSourceBytes().size())
+                    .append(" bytes)");
+        }
         if (repair.getOverridesLaterFilters()) {
             detail.append(" --override-later-filters");
         }

@@ -88,6 +88,7 @@ public final class LostDirectives {
         boolean isOpenEnded = !repair.hasUntil()
                 && (repair.getCancelledClientsCount() > 0
                         || repair.hasRescan()
+                        || repair.hasUserFilterSource()
                         || (repair.hasFilterSource() && undo.getActivatedFilterVersion() == 0));
         return isOpenEnded
                 ? undo.toBuilder()

@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.state;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Operation;
@@ -11,6 +12,7 @@ import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.EventOrder.Event;
+import org.mailrewind.model.Address;
 
 /** Refuses a rewind point or a repair that names something unknown, or that reaches back before the rewind point. */
 final class RepairValidator {
@@ -168,5 +170,17 @@ final class RepairValidator {
             }
             case KIND_NOT_SET -> throw Refusals.createInvalidArgument(option + " needs a point");
         };
+    }
+
+    /** A scope lists each spelling of an address. */
+    static void checkSingleMailbox(UndoScope scope) {
+        long mailboxCount = scope.getAddressesList().stream()
+                .map(address -> new Address(address).getComparisonKey())
+                .distinct()
+                .count();
+        if (mailboxCount != 1 || scope.getDomainsCount() > 0) {
+            throw Refusals.createInvalidArgument(
+                    "--user-filter repairs one user's script; start the undo with exactly one --mailbox and no --domain");
+        }
     }
 }

@@ -386,6 +386,9 @@ final class UndoCommands {
                 .setRepairRevision(revision)
                 .setRepairOrigin(origin)
                 .setRepairRecoveryEpoch(States.getRecoveryEpoch(state));
+        if (repair.hasUserFilterSource()) {
+            RepairValidator.checkSingleMailbox(undo.getScope());
+        }
         if (repair.hasRescan()) {
             undo.getRepairBuilder().getRescanBuilder().setId(rescanId);
         }

@@ -70,4 +70,15 @@ final class ActiveRepairs {
         }
         return 0;
     }
+
+    /** Returns the highest undo whose user filter covers the delivery at {@code position}, or zero. */
+    long findUserFilteringUndo(long position) {
+        for (int index = 0; index < inForce.size(); index++) {
+            BoundedRepair bounded = inForce.get(index);
+            if (position < bounded.cutoverPosition() && bounded.repair().replacesUserFilter(position)) {
+                return bounded.repair().undo();
+            }
+        }
+        return 0;
+    }
 }

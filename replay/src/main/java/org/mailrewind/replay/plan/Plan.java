@@ -14,6 +14,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.replay.UserFilterPlan;
 
 /** Rule 1: what one set of repairs makes of a mailbox's folders, subscriptions, existence and deliveries. */
 public final class Plan {
@@ -100,7 +101,12 @@ public final class Plan {
 
     /** Plans a verb other than Deliver, and returns whether this plan cancels it. */
     boolean planVerb(RecordOutline outline) {
-        if (repairs.findCancellingUndo(outline) != 0) {
+        boolean isCancelled = repairs.findCancellingUndo(outline) != 0;
+        UserFilterPlan userFilter = filter.getUserFilter();
+        if (userFilter != null) {
+            userFilter.planVerb(outline, isCancelled, repairs::isReverted);
+        }
+        if (isCancelled) {
             return true;
         }
         long position = outline.getPosition();

@@ -6,17 +6,14 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.NoChangeReason;
-import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.UnfilterableEmailException;
+import org.mailrewind.replay.UserFilterPlan;
 
 /** Rule 1: chooses and runs the filter that decides each delivery in one plan. */
 final class VerdictSelector {
-    private static final Verdict KEEP = Verdict.newBuilder()
-            .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
-            .build();
 
     private final ActiveRepairs repairs;
     private final RepairFilter filter;
@@ -27,6 +24,7 @@ final class VerdictSelector {
     // Of the last delivery. An undo of zero stands for none.
     private long filterUndo;
     private long rescanUndo;
+    private long userFilterUndo;
     private @Nullable NoChangeReason failure;
 
     VerdictSelector(ActiveRepairs repairs, RepairFilter filter, FolderHistory folders, LiveLayout live) {
@@ -42,6 +40,12 @@ final class VerdictSelector {
         long position = delivery.getPosition();
         filterUndo = repairs.findFilteringUndo(position, Long.MAX_VALUE);
         failure = null;
+        if (delivery.followsRefusal()) {
+            filterUndo = 0;
+            rescanUndo = 0;
+            userFilterUndo = 0;
+            return delivery.getVerdict();
+        }
         Verdict verdict;
         try {
             verdict = evaluateRepairs(delivery, filterUndo, Long.MAX_VALUE);
@@ -53,6 +57,17 @@ final class VerdictSelector {
             rescanUndo = repairs.findRescanningUndo(position, Long.MAX_VALUE);
             failure = NoChangeReason.HEADER_TOO_LARGE;
         }
+        UserFilterPlan userFilter = filter.getUserFilter();
+        if (userFilter != null) {
+            userFilterUndo = repairs.findUserFilteringUndo(position);
+            boolean isInRange =
+                    filterUndo != 0 || userFilterUndo != 0 || repairs.findRescanningUndo(position, Long.MAX_VALUE) != 0;
+            verdict = userFilter.planDelivery(
+                    delivery,
+                    verdict,
+                    new UserFilterPlan.Context(
+                            userFilterUndo, rescanUndo, isInRange, mayHaveOtherInputs, folderExists));
+        }
         return folders.getFolderCount() < FolderNames.FILTER_FOLDER_LIMIT || verdict.equals(delivery.getVerdict())
                 ? verdict
                 : Deliveries.limitFolderCreation(verdict, folders.getFolderCount(), folderExists);
@@ -60,7 +75,7 @@ final class VerdictSelector {
 
     /** Returns whether the filter or the rescan of {@code undo} was used for the last delivery. */
     boolean wasSelectedBy(long undo) {
-        return filterUndo == undo || rescanUndo == undo;
+        return filterUndo == undo || rescanUndo == undo || userFilterUndo == undo;
     }
 
     /** Returns why the repairs could not evaluate the last delivery, or null. */
@@ -88,7 +103,7 @@ final class VerdictSelector {
         }
         return mayHaveOtherInputs || filter.hasDiscardedOriginal()
                 ? filter.evaluateIfInputsDiffer(delivery, folderExists, liveFolderExists, repairs::isReverted)
-                : delivery.getVerdict();
+                : delivery.getSiteVerdict();
     }
 
     /**
@@ -100,16 +115,16 @@ final class VerdictSelector {
         long omittedUndo =
                 Math.max(repairs.findFilteringUndo(position, endUndo), repairs.findRescanningUndo(position, endUndo));
         if (omittedUndo == 0) {
-            return delivery.getVerdict();
+            return delivery.getSiteVerdict();
         }
         Verdict verdict;
         try {
             verdict = Objects.requireNonNullElse(
                     evaluateRepairs(delivery, repairs.findFilteringUndo(position, omittedUndo), omittedUndo),
-                    delivery.getVerdict());
+                    delivery.getSiteVerdict());
         } catch (UnfilterableEmailException _) {
             verdict = findEarlierVerdict(delivery, omittedUndo);
         }
-        return verdict.getTargetsCount() > 0 ? verdict : KEEP;
+        return verdict.getTargetsCount() > 0 ? verdict : Deliveries.KEEP;
     }
 }

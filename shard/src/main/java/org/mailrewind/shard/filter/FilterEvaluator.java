@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -132,11 +133,7 @@ public final class FilterEvaluator {
             DuplicateTracker duplicates,
             Supplier<Verdict> fallback) {
         boolean isLargeHeader = isLargeHeader(script.getVersion(), header.remaining());
-        try (MemoryBudget.Reservation memory =
-                sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !(script.readsBody() || isLargeHeader)
-                        ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
-                        : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
-                                .join()) {
+        try (MemoryBudget.Reservation memory = waitForMemory(sizeBytes, script.readsBody() || isLargeHeader)) {
             ByteBuffer fields = isLargeHeader
                     ? selectTestedFields(script, headerEditor.apply(readWholeHeader(header, email)))
                     : headerEditor.apply(header);
@@ -200,8 +197,20 @@ public final class FilterEvaluator {
                 folderExists,
                 duplicates,
                 bodyTests);
+        return toVerdict(script.evaluate(input, new MemoryMeter(memory)));
+    }
+
+    /** Blocks until there is memory to filter an email, as {@link #evaluate} does. */
+    public static MemoryBudget.Reservation waitForMemory(int sizeBytes, boolean readsWholeEmail) {
+        return sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !readsWholeEmail
+                ? MemoryBudget.PROCESS.openReservation(Thread.currentThread())
+                : reserveMemory(FilterEvaluator.class, sizeBytes, MEMORY_TIMEOUT)
+                        .join();
+    }
+
+    static Verdict toVerdict(List<SieveTarget> targets) {
         Verdict.Builder verdict = Verdict.newBuilder();
-        for (SieveTarget sieveTarget : script.evaluate(input, new MemoryMeter(memory))) {
+        for (SieveTarget sieveTarget : targets) {
             Target.Builder target =
                     Target.newBuilder().setFolder(sieveTarget.folder()).setCreate(sieveTarget.create());
             if (!sieveTarget.flags().isEmpty()) {
@@ -240,8 +249,12 @@ public final class FilterEvaluator {
                 : Deliveries.resolveFolder(verdict.getTargets(0), verdict, folderExists);
     }
 
-    /** Returns the first folder into which a recorded delivery filed, or the empty string for discard. */
+    /** Returns the first folder into which the site filter filed a recorded delivery, or the empty string for discard. */
     public static String getFirstFiledFolder(Deliver recorded) {
+        if (recorded.hasUserFilter()) {
+            String folder = getFirstFolder(Deliveries.getSiteVerdict(recorded));
+            return recorded.getFoldersList().contains(folder) ? folder : FolderNames.INBOX;
+        }
         return recorded.getFoldersCount() == 0 ? getFirstFolder(recorded.getVerdict()) : recorded.getFolders(0);
     }
 }

@@ -183,6 +183,9 @@ final class CommandApplier {
     private Object applyWrite(MailboxCommand command) {
         MailboxRequest request = command.getRequest();
         MailboxWriter stored = shard.findMailboxWriter(new MailboxId(command.getMailboxId()));
+        if (request.hasUpdateOutbox() && stored != null) {
+            return new OutboxCommands(VerbLog.ofSystem(shard, stored)).applyUpdate(request.getUpdateOutbox());
+        }
         MailboxWriter mailbox = isExemptFromRevocation(request)
                 ? Refusals.requireMailbox(stored, request.getAddress())
                 : Refusals.requireMailbox(stored, request);

@@ -24,6 +24,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.model.proto.RepeatHeader;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
@@ -39,6 +40,7 @@ import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.RecentDeliveryTable;
+import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.Selected;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
@@ -83,7 +85,8 @@ public final class EmailCommands {
     Object deliver(MailboxCommand command) {
         DeliverEmail request = command.getRequest().getDeliver();
         EmailSummary summary = getSummary(command);
-        if (command.getFilterVersion() != shard.getFilterVersion()) {
+        if (command.getFilterVersion() != shard.getFilterVersion()
+                || command.getScriptPosition() != new ScriptTable(mailbox).getCurrentPosition()) {
             return Retry.FILTER_SUPERSEDED;
         }
         if (!haveSameResults(command)) {
@@ -128,11 +131,17 @@ public final class EmailCommands {
                 deliver.setRepeatHeader(header);
             }
         }
+        if (command.hasUserFilter()) {
+            deliver.setUserFilter(command.getUserFilter());
+        }
         Deliver recorded =
                 log.apply(Verb.newBuilder().setDeliver(deliver)).getVerb().getDeliver();
         boolean duplicate = recorded.getDuplicate();
         if (!duplicate) {
             shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
+            for (OutgoingMail mail : command.getOutgoingMailList()) {
+                new OutboxCommands(log).queueMail(emailId, mail);
+            }
             for (long idHash : command.getTrackedIdHashesList()) {
                 new TrackedIdTable(mailbox).putId(idHash, shard.getPosition(), shard.getTimeMs());
             }

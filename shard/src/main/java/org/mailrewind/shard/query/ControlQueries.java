@@ -22,6 +22,7 @@ import org.mailrewind.client.proto.Retention;
 import org.mailrewind.client.proto.TestFilter;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.DomainNames;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
@@ -178,7 +179,10 @@ public final class ControlQueries {
             try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
                 return scan.visitHistory(mailbox, position, record -> {
                     Deliver deliver = record.getVerb().getDeliver();
-                    if (record.getVerb().hasDeliver() && !deliver.getDuplicate() && record.getPosition() <= until) {
+                    if (record.getVerb().hasDeliver()
+                            && !deliver.getDuplicate()
+                            && !deliver.getFollowsRefusal()
+                            && record.getPosition() <= until) {
                         EmailId id = Verbs.getEmailId(record.getPosition(), deliver);
                         ByteBuffer header = headers.read(id);
                         Verdict verdict = FilterEvaluator.evaluateEdited(
@@ -190,7 +194,7 @@ public final class ControlQueries {
                                 bodies.openEmail(id, header),
                                 folderExists,
                                 trackedIds.startDelivery(mailbox, record.getPosition(), record.getTimeMs()),
-                                () -> FilterEvaluator.selectFallbackVerdict(deliver.getVerdict()));
+                                () -> FilterEvaluator.selectFallbackVerdict(Deliveries.getSiteVerdict(deliver)));
                         scan.charge(10 + (script.readsBody() ? deliver.getSizeBytes() / 512 : 0));
                         VerdictKey key = new VerdictKey(
                                 FilterEvaluator.getFirstFiledFolder(deliver),
@@ -200,7 +204,8 @@ public final class ControlQueries {
                                 .forEach(target -> createdFolders.add(FolderNames.normalize(target.getFolder())));
                         counts.merge(key, 1L, Long::sum);
                         if (key.oldFolder().equals(key.newFolder())
-                                && FilterEvaluator.differsBeyondFirstFolder(deliver.getVerdict(), verdict)) {
+                                && FilterEvaluator.differsBeyondFirstFolder(
+                                        Deliveries.getSiteVerdict(deliver), verdict)) {
                             partlyChangedCounts.merge(key, 1L, Long::sum);
                         }
                     }

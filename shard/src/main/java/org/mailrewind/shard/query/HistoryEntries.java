@@ -18,8 +18,10 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImage;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.OutgoingAction;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.store.HistoryTable;
@@ -162,11 +164,36 @@ final class HistoryEntries {
     }
 
     private static String describeDelivery(Deliver deliver) {
+        if (deliver.getFollowsRefusal()) {
+            return "the relay refused a forward: " + (deliver.getDuplicate() ? "a copy was kept" : "to INBOX");
+        }
         String outcome = deliver.getDuplicate()
                 ? "a duplicate, not stored"
                 : deliver.getFoldersCount() == 0 ? "discarded" : "to " + String.join(", ", deliver.getFoldersList());
         return "from <" + deliver.getEnvelope().getSender() + ">: " + outcome + " (filter version "
-                + deliver.getFilterVersion() + ")";
+                + deliver.getFilterVersion() + describeUserFilter(deliver) + ")";
+    }
+
+    private static String describeUserFilter(Deliver deliver) {
+        if (!deliver.hasUserFilter() || deliver.getDuplicate()) {
+            return "";
+        }
+        UserFilterRun run = deliver.getUserFilter();
+        StringBuilder text = new StringBuilder(", then the user's script");
+        if (!run.getError().isEmpty()) {
+            text.append(", which failed: ").append(run.getError());
+        }
+        for (OutgoingAction action : run.getActionsList()) {
+            text.append(
+                            switch (action.getKind()) {
+                                case OUTGOING_KIND_VACATION -> "; vacation reply to <";
+                                case OUTGOING_KIND_REJECTION -> "; rejection to <";
+                                case OUTGOING_KIND_FORWARD, UNRECOGNIZED -> "; forward to <";
+                            })
+                    .append(action.getRecipient())
+                    .append('>');
+        }
+        return text.toString();
     }
 
     private static String describeFlags(SetFlags setFlags) {

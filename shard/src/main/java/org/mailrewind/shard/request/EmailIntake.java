@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -25,6 +26,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.shard.filter.ActiveFilter;
 import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.UserProgram;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
@@ -127,7 +129,7 @@ final class EmailIntake {
                 .submit(
                         id,
                         deadline,
-                        () -> request.hasDeliver() && filter.getScript().readsBody())
+                        () -> request.hasDeliver() && (filter.getScript().readsBody() || hasUserBodyTest(id)))
                 .thenCompose(readsBody -> readsBody
                         ? FilterEvaluator.reserveMemory(id, content.getSizeBytes(), deadline.getRemainingTime())
                                 .thenCompose(memory -> resources
@@ -137,12 +139,18 @@ final class EmailIntake {
                         : CompletableFuture.completedFuture(task.get()));
     }
 
+    private boolean hasUserBodyTest(MailboxId id) {
+        return replica.read(view -> {
+            UserProgram program = UserProgram.loadCurrent(view.findMailbox(id));
+            return program != null && program.readsBody();
+        });
+    }
+
     private Command createCommand(
             MailboxId id, MailboxRequest request, ActiveFilter filter, MemoryBudget.Reservation memory) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
-        boolean needsStore = getContent(request).hasUploadId()
-                || (request.hasDeliver() && filter.getScript().readsMailbox());
+        boolean needsStore = getContent(request).hasUploadId() || request.hasDeliver();
         if (request.hasUploadChunk()) {
             PackedBodies.packChunk(command, replica.getFeatureLevel());
         } else if (!needsStore) {
@@ -157,9 +165,7 @@ final class EmailIntake {
                 return command;
             });
         }
-        if (command.hasVerdict()) {
-            resources.verdicts.recordVerdict(command.getVerdict());
-        }
+
         return Command.newBuilder().setMailbox(command).build();
     }
 
@@ -182,6 +188,9 @@ final class EmailIntake {
             DuplicateTests duplicates =
                     new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
             Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
+            Predicate<String> folderExists = name -> existenceByFolder.computeIfAbsent(
+                    FolderNames.normalize(name),
+                    folder -> mailbox.get().getFolders().find(folder) != null);
             // A replay derives a recorded verdict's version from the feature level at its position.
             DecodingVersion version = replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
                     ? DecodingVersion.RELEASE_0_4
@@ -192,9 +201,7 @@ final class EmailIntake {
                     IncomingEmail.getSizeBytes(content),
                     ByteBuffer.wrap(email.getHeader()),
                     email.openSource(),
-                    name -> existenceByFolder.computeIfAbsent(
-                            FolderNames.normalize(name),
-                            folder -> mailbox.get().getFolders().find(folder) != null),
+                    folderExists,
                     duplicates,
                     bodyTests,
                     memory);
@@ -204,6 +211,8 @@ final class EmailIntake {
                                     ? filter.getBodyTests().runFilter(deliver, runFilter)
                                     : runFilter.apply(null))
                     .addAllTrackedIdHashes(duplicates.getTrackedHashes());
+            resources.verdicts.recordVerdict(command.getVerdict());
+            UserFilterIntake.runScript(command, mailbox.get(), email, folderExists, duplicates.getTimeMs(), memory);
             if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
                 command.addAllDuplicateTests(duplicates.getTests());
                 existenceByFolder.forEach((folder, exists) -> {

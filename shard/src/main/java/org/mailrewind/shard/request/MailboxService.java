@@ -11,6 +11,7 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.OutboxEvent;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UidRanges;
 import org.mailrewind.client.proto.Watch;
@@ -92,6 +93,14 @@ public final class MailboxService {
             case COPY, PUBLISH_COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
                 write(id, request, Priority.WRITE);
             case PUT_SCRIPT, ACTIVATE_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT -> write(id, request, Priority.WRITE);
+            // A cutover may hold a claim back, but not the relay's answer.
+            case UPDATE_OUTBOX ->
+                write(
+                        id,
+                        request,
+                        request.getUpdateOutbox().getEvent() == OutboxEvent.OUTBOX_EVENT_CLAIM
+                                ? Priority.REMOVAL
+                                : Priority.ESSENTIAL);
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };
     }

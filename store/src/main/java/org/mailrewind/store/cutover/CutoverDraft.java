@@ -230,7 +230,11 @@ final class CutoverDraft {
         seal.changesDeletion = draft.head.deleted != layoutDiff.getDeleted();
         seal.addedRetainedBytes = emails.getAddedRetainedBytes();
         HistoryRecord.Builder record = HistoryRecord.newBuilder();
-        StoredEmail noticeEmail = notice.writeRoot(draft, layoutDiff.getFoldersList());
+        StoredEmail noticeEmail = notice.writeRoot(draft, layoutDiff);
+        if (layoutDiff.hasUserFilter()) {
+            seal.userFilter =
+                    layoutDiff.getUserFilter().toBuilder().clearReport().build();
+        }
         if (noticeEmail == null) {
             seal.linkedFolders = folders.applyTo(draft, layoutDiff, record);
         } else {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FolderRecord;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeChange;
 import org.mailrewind.model.proto.NoticePage;
 import org.mailrewind.model.proto.NoticeRoot;
@@ -21,6 +22,7 @@ import org.mailrewind.store.StoredNotice;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.notice.NoticeRenderer;
 import org.mailrewind.store.notice.NoticeSummary;
+import org.mailrewind.store.notice.UserFilterNotice;
 
 /** Builds the rows of a cutover's notice, which {@link StoredNotice} reads. */
 final class CutoverNoticeRows {
@@ -80,15 +82,16 @@ final class CutoverNoticeRows {
 
     /** Writes the remaining rows, and returns the notice's email, or null if there is no record to report. */
     @Nullable
-    StoredEmail writeRoot(StoredMailbox draft, List<FolderRecord> folders) {
-        if (changeCount == 0 && folders.isEmpty()) {
+    StoredEmail writeRoot(StoredMailbox draft, MailboxDiff layoutDiff) {
+        List<FolderRecord> folders = layoutDiff.getFoldersList();
+        if (changeCount == 0 && folders.isEmpty() && !layoutDiff.hasUserFilter()) {
             return null;
         }
         summary.clearFolders();
         for (FolderRecord folder : folders) {
             summary.addFolder(folder);
         }
-        NoticeRoot root = summary.buildRoot(header.toBuilder());
+        NoticeRoot root = UserFilterNotice.addReport(summary.buildRoot(header.toBuilder()), layoutDiff);
         NoticeRenderer renderer = draft.reader.createNoticeRenderer(root);
         Encoder row = new Encoder(root.getSerializedSize() + 16).putBytes(root.toByteArray());
         long sizeBytes = renderer.isSelfContained()

@@ -13,6 +13,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.UserFilterDiff;
 import org.mailrewind.store.ChangeListener;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderChange;
@@ -23,6 +24,7 @@ import org.mailrewind.store.MailboxHead;
 import org.mailrewind.store.MessageTable;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -53,6 +55,7 @@ final class CutoverSeal {
 
     long noticeUid;
     long noticeModseq;
+    UserFilterDiff userFilter = UserFilterDiff.getDefaultInstance();
 
     private byte[] record = Keys.EMPTY_VALUE;
     private byte[] layoutEntry = Keys.EMPTY_VALUE;
@@ -88,6 +91,9 @@ final class CutoverSeal {
         shard.counters.retainedBytes += addedRetainedBytes
                 + new HistoryTable(shard.rows, id, head)
                         .appendCutover(position, shard.getTimeMs(), record, layoutEntry, changes, stageId);
+        if (userFilter.getSerializedSize() > 0) {
+            UserFilterCutover.applyDiff(new StoredMailbox(shard, shard.rows, id, head), userFilter, position);
+        }
         head.version = position;
         head.verbCount++;
         if (changesDeletion) {
@@ -127,6 +133,8 @@ final class CutoverSeal {
         }
         if (notice != null) {
             out.putBytes(notice.encode()).putVarint(noticeUid).putVarint(noticeModseq);
+            // Each change of the scripts or the outbox has a notice.
+            out.putRaw(userFilter.toByteArray());
         }
     }
 
@@ -148,6 +156,9 @@ final class CutoverSeal {
             seal.notice = StoredEmail.decode(in.readBytes());
             seal.noticeUid = in.readVarint();
             seal.noticeModseq = in.readVarint();
+            if (in.hasRemaining()) {
+                seal.userFilter = in.readMessage(UserFilterDiff.parser());
+            }
         }
         return seal;
     }

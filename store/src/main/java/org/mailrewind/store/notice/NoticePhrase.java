@@ -47,7 +47,17 @@ public enum NoticePhrase {
             We repaired your mailbox and moved some of your messages. Your mail\r
             program then changed a range of messages in their old folder. We left\r
             the moved ones as they are. If you meant them too, repeat the change."""),
-    OFFLINE_CHANGES("If you changed a moved message while offline, check that your change was kept.");
+    OFFLINE_CHANGES("If you changed a moved message while offline, check that your change was kept."),
+    SCRIPT_HEADING("Your filters:"),
+    SCRIPT_REPLACED("was changed back"),
+    SCRIPT_ACTIVATED("was switched on"),
+    SCRIPT_DEACTIVATED("was switched off"),
+    ALREADY_SENT_COUNT("Messages that were sent by mistake and cannot be recalled:"),
+    WITHDRAWN_COUNT("Messages that were stopped before they were sent:"),
+    SENT_LATE_COUNT("Messages that are now forwarded late:"),
+    FORWARD_TO("Forward to"),
+    VACATION_TO("Automatic reply to"),
+    REJECTION_TO("Rejection to");
 
     private final String defaultText;
 

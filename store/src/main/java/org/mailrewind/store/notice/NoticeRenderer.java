@@ -221,9 +221,11 @@ public final class NoticeRenderer {
     }
 
     private NoticeOutput writeJsonStart(NoticeOutput output) {
-        return output.appendAscii("{\"undo_id\":\"u")
-                .appendNumber(root.getUndo(), 1)
-                .appendAscii("\",\"changes\":[");
+        output.appendAscii("{\"undo_id\":\"u").appendNumber(root.getUndo(), 1).appendAscii("\",");
+        if (root.hasUserFilter()) {
+            UserFilterNotice.writeJson(root.getUserFilter(), output);
+        }
+        return output.appendAscii("\"changes\":[");
     }
 
     private static NoticeOutput writePage(NoticePage page, NoticeOutput output) {

@@ -64,6 +64,9 @@ final class NoticeText {
         writeCount(NoticePhrase.REMOVED_COUNT, root.getChangeCounts(ChangeKind.CHANGE_KIND_REMOVED_VALUE));
         writeCount(NoticePhrase.FLAGS_COUNT, root.getChangeCounts(ChangeKind.CHANGE_KIND_FLAGS_VALUE));
         writeCount(NoticePhrase.FOLDER_COUNT, root.getFolderChangeCount());
+        if (root.hasUserFilter()) {
+            UserFilterNotice.writeText(root.getUserFilter(), output, this::writePhrase);
+        }
         writeChanges(NoticePhrase.SEEN_HEADING, true);
         writeChanges(NoticePhrase.UNSEEN_HEADING, false);
         if (root.getListed().getFoldersCount() > 0) {

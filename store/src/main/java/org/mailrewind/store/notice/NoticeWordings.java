@@ -54,7 +54,11 @@ public final class NoticeWordings {
     }
 
     public static String encodeSubject(String subject) {
-        String line = checkLine("subject", subject.strip(), MAX_FIELD_BYTES);
+        return encodeFieldText(checkLine("subject", subject.strip(), MAX_FIELD_BYTES));
+    }
+
+    /** Encodes a line without control characters for a header field (RFC 2047). */
+    public static String encodeFieldText(String line) {
         return PLAIN_TEXT.matcher(line).matches() ? line : encodeWords(line);
     }
 

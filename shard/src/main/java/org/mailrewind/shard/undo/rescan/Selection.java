@@ -153,6 +153,7 @@ final class Selection {
                 EmailId emailId = delivery.getEmailId();
                 // A repeat uses the answer for the email's first delivery, unless that precedes the range.
                 if (range.contains(delivery.getPosition())
+                        && !delivery.followsRefusal()
                         && (!delivery.isRepeat()
                                 || (!range.contains(emailId.value()) && earlierEmailIds.add(emailId)))) {
                     ByteBuffer header = reader.readHeader(emailId, delivery.isRepeat());

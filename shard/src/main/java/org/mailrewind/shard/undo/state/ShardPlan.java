@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.ClientAddresses;
@@ -31,6 +32,7 @@ public final class ShardPlan {
     private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
     private final boolean usesShortcuts;
+    private final boolean hasUserFilter;
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
     private final long lastPositionBelowLevel4;
@@ -48,6 +50,8 @@ public final class ShardPlan {
         lastPositionBelowLevel4 = reader.getLastPositionBelowLevel4();
         committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
         repairsByUndo.put(open.getUndo(), open);
+        hasUserFilter = repairsByUndo.values().stream()
+                .anyMatch(repair -> repair.getRepair().hasUserFilterSource());
         replayPlan =
                 new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), isVerification);
     }
@@ -180,6 +184,21 @@ public final class ShardPlan {
                 : getRecordedDecodingVersion(delivery);
     }
 
+    /** Returns whether any repair replaces a user's script. */
+    public boolean hasUserFilter() {
+        return hasUserFilter;
+    }
+
+    public String getUserFilterSource(long undo) {
+        return getRepair(undo).getRepair().getUserFilterSource();
+    }
+
+    /** Returns the script that the open repair's cutover activates, or null. */
+    public @Nullable String findInstalledSource() {
+        var repair = getRepair(getUndo()).getRepair();
+        return repair.hasUserFilterSource() && !repair.hasUntil() ? repair.getUserFilterSource() : null;
+    }
+
     public long getRescanId(long undo) {
         return RescanRows.getRescanId(getRepair(undo));
     }
@@ -219,6 +238,7 @@ public final class ShardPlan {
                         .collect(Collectors.toSet()),
                 clientRange,
                 Set.copyOf(requested.getRevertedUndosList()),
-                requested.hasRescan() ? getRescanRange(resolved) : null);
+                requested.hasRescan() ? getRescanRange(resolved) : null,
+                requested.hasUserFilterSource() ? clientRange : null);
     }
 }

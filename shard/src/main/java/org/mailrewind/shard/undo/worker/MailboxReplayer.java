@@ -25,11 +25,14 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.UserFilterDiff;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
+import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 
@@ -171,7 +174,26 @@ public final class MailboxReplayer {
 
     /** Returns the whole diff. {@code mailbox} must be that of the last {@link #catchUp}. */
     public MailboxDiff computeDiff(StoredMailbox mailbox) {
-        return replay.computeDiff(new LiveMailboxAdapter(mailbox));
+        return addUserFilterDiff(replay.computeDiff(new LiveMailboxAdapter(mailbox)), mailbox);
+    }
+
+    /** Like {@link #computeDiff}, without the change records. */
+    MailboxDiff computeLayoutDiff(StoredMailbox mailbox) {
+        return addUserFilterDiff(replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)), mailbox);
+    }
+
+    private MailboxDiff addUserFilterDiff(MailboxDiff diff, StoredMailbox mailbox) {
+        UserFilterReplay oldPlan = oldFilter.getUserFilter();
+        UserFilterReplay newPlan = newFilter.getUserFilter();
+        UserFilterDiff userFilter = oldPlan == null || newPlan == null || diff.getDeleted()
+                ? null
+                : new UserFilterDiffBuilder(plan, address, mailbox, oldPlan, newPlan).build();
+        if (userFilter == null) {
+            return diff;
+        }
+        // The outbox changes without a verb.
+        serializedTotals = null;
+        return diff.toBuilder().setUserFilter(userFilter).build();
     }
 
     /** See {@link RepairedIds#listCorrections}. An earlier cutover's corrections may belong to a reverted repair. */
@@ -198,9 +220,7 @@ public final class MailboxReplayer {
                     .mapToInt(ChangeRecord::getSerializedSize)
                     .reduce(maxChangeBytes, Math::max);
         }
-        UndoTotals totals = UndoTotalsBuilder.limitRows(getTotals(
-                changes,
-                replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)).getFoldersCount()));
+        UndoTotals totals = UndoTotalsBuilder.limitRows(getTotals(changes, computeLayoutDiff(mailbox)));
         serializedTotals = totals.toByteString();
         return totals;
     }
@@ -246,14 +266,18 @@ public final class MailboxReplayer {
     }
 
     /** Returns this mailbox's share of the report, given the tally of its diff. */
-    private UndoTotals getTotals(ChangeTally changes, int folderChangeCount) {
+    private UndoTotals getTotals(ChangeTally changes, MailboxDiff layoutDiff) {
+        int folderChangeCount = layoutDiff.getFoldersCount();
         UndoTotals.Builder totals =
                 UndoTotals.newBuilder().setVerbsReplayed(verbCount).setFolderChanges(folderChangeCount);
         totals.addAllMatchedClients(matchedClients);
         newFilter.verdicts.addTo(totals, plan.hasVersion3Totals());
         changes.addTo(totals);
         UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
-        if (totals.getChanges() + folderChangeCount > 0) {
+        if (layoutDiff.hasUserFilter()) {
+            UserFilterDiffBuilder.addTotals(layoutDiff.getUserFilter().getReport(), totals);
+        }
+        if (totals.getChanges() + folderChangeCount > 0 || layoutDiff.hasUserFilter()) {
             totals.setMailboxesChanged(1)
                     .addMostChanged(MailboxTotal.newBuilder()
                             .setAddress(address.value())

@@ -15,6 +15,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 
 /** Evaluates the deliveries of one plan of one mailbox. Between catch-ups it keeps what the reports and the cutover need. */
 final class PlanFilter implements RepairFilter {
@@ -32,6 +33,8 @@ final class PlanFilter implements RepairFilter {
 
     private long descriptionBytes;
 
+    private @Nullable UserFilterReplay userFilter;
+
     // Set only during a catch-up.
     private @Nullable RepairEvaluator evaluator;
     private LongSet previouslyChangedEmailIds = LongSets.EMPTY_SET;
@@ -45,16 +48,25 @@ final class PlanFilter implements RepairFilter {
     void beginCatchUp(LiveMailboxAdapter live, LongSet changedEmailIds) {
         evaluator = new RepairEvaluator(plan, live, repairedIds);
         previouslyChangedEmailIds = changedEmailIds;
+        if (userFilter == null && (plan.hasUserFilter() || live.getMailbox().head.scriptPosition != 0)) {
+            userFilter = new UserFilterReplay(plan, repairedIds);
+        }
+        if (userFilter != null) {
+            userFilter.beginCatchUp(live.getMailbox(), live::getReader);
+        }
     }
 
     void endCatchUp() {
         evaluator = null;
+        if (userFilter != null) {
+            userFilter.endCatchUp();
+        }
         previouslyChangedEmailIds = LongSets.EMPTY_SET;
     }
 
     /** See {@link RepairEvaluator#getSearchedBytes}. */
     long getSearchedBytes() {
-        return getEvaluator().getSearchedBytes();
+        return getEvaluator().getSearchedBytes() + (userFilter == null ? 0 : userFilter.getSearchedBytes());
     }
 
     /** Returns null unless the open repair has changed the email's verdict. */
@@ -64,7 +76,14 @@ final class PlanFilter implements RepairFilter {
     }
 
     long estimateSizeBytes() {
-        return descriptionBytes + repairedIds.estimateSizeBytes();
+        return descriptionBytes
+                + repairedIds.estimateSizeBytes()
+                + (userFilter == null ? 0 : userFilter.estimateSizeBytes());
+    }
+
+    @Override
+    public @Nullable UserFilterReplay getUserFilter() {
+        return userFilter;
     }
 
     @Override
@@ -74,9 +93,9 @@ final class PlanFilter implements RepairFilter {
         }
         Verdict verdict = getEvaluator().evaluateFilter(undo, delivery, folderExists);
         if (undo == plan.getUndo()) {
-            verdicts.add(delivery.getVerdict(), verdict, folderExists);
+            verdicts.add(delivery.getSiteVerdict(), verdict, folderExists);
             if (!delivery.isRepeat()
-                    && (!verdict.equals(delivery.getVerdict())
+                    && (!verdict.equals(delivery.getSiteVerdict())
                             || previouslyChangedEmailIds.contains(delivery.getPosition()))) {
                 keepDescription(delivery);
             }
@@ -89,7 +108,7 @@ final class PlanFilter implements RepairFilter {
             long rescanUndo, long filterUndo, DeliveryOutline delivery, Predicate<String> folderExists) {
         Verdict verdict = getEvaluator().evaluateRescanned(rescanUndo, filterUndo, delivery, folderExists);
         if (verdict != null && (rescanUndo == plan.getUndo() || filterUndo == plan.getUndo())) {
-            verdicts.add(delivery.getVerdict(), verdict, folderExists);
+            verdicts.add(delivery.getSiteVerdict(), verdict, folderExists);
         }
         return verdict;
     }
@@ -121,6 +140,9 @@ final class PlanFilter implements RepairFilter {
     @Override
     public void ignoreRepeat(DeliveryOutline delivery) {
         getEvaluator().removeLiveIds(delivery);
+        if (delivery.getUserFilter() != null) {
+            repairedIds.removeLiveIds(delivery);
+        }
     }
 
     @Override

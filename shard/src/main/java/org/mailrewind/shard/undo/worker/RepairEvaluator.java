@@ -74,7 +74,7 @@ final class RepairEvaluator {
         DecodingVersion version = plan.getDecodingVersion(undo);
         Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
-                        && hasAllFolders(delivery.getVerdict(), folderExists)
+                        && hasAllFolders(delivery.getSiteVerdict(), folderExists)
                 ? filter.findDetector(delivery.getFilterVersion(), readFilterSource)
                 : null;
         // There is a detector only if neither script reads the mailbox.
@@ -82,7 +82,7 @@ final class RepairEvaluator {
                 && runProgram(detector, version, delivery, folderExists, DuplicateTracker.EMPTY)
                                 .getTargetsCount()
                         > 0) {
-            return delivery.getVerdict();
+            return delivery.getSiteVerdict();
         }
         Program program = filter.getProgram();
 
@@ -101,7 +101,7 @@ final class RepairEvaluator {
     Verdict evaluateRecorded(DeliveryOutline delivery, Predicate<String> folderExists) {
         Program program = findRecordedProgram(delivery);
         if (program == null) {
-            return delivery.getVerdict();
+            return delivery.getSiteVerdict();
         }
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
         return adoptVerdict(
@@ -119,7 +119,7 @@ final class RepairEvaluator {
             LongPredicate isReverted) {
         Program program = findRecordedProgram(delivery);
         if (program == null) {
-            return delivery.getVerdict();
+            return delivery.getSiteVerdict();
         }
         Set<String> testedFolders = new HashSet<>();
         Predicate<String> recordingFolderExists = name -> {
@@ -135,7 +135,7 @@ final class RepairEvaluator {
                                 || duplicates.getTests().stream()
                                         .anyMatch(test -> heldForMissingOriginal(test, delivery, isReverted)))
                 ? adoptVerdict(verdict, 0, delivery, duplicates)
-                : delivery.getVerdict();
+                : delivery.getSiteVerdict();
     }
 
     /** Returns whether a test that fails on this timeline held live, for an email that this timeline lacks. */
@@ -203,7 +203,7 @@ final class RepairEvaluator {
                 && delivery.isRepeat()
                 && !delivery.parseDeliver().hasRepeatHeader()
                 && mayTestTransactionFields(filterUndo, delivery.getFilterVersion());
-        Verdict adopted = isUnfoundedDiscard ? delivery.getVerdict() : verdict;
+        Verdict adopted = isUnfoundedDiscard ? delivery.getSiteVerdict() : verdict;
         if (adopted.getTargetsCount() == 0 && plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())) {
             repairedIds.markDiscarded(delivery);
         }

@@ -5,12 +5,15 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.shard.machine.DuplicateTests;
+import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
@@ -19,14 +22,19 @@ import org.mailrewind.store.TrackedIdTable.TrackedId;
  * The ids that {@code duplicate} tests have tracked in one plan of one mailbox. A delivery
  * that the replay filters again tracks the ids of that run, and any other those that it tracked live.
  */
-final class RepairedIds {
+final class RepairedIds implements UserFilterReplay.IdTracker {
 
     private static final int POSITION_SIZE_BYTES = 32;
     private static final int ID_SIZE_BYTES = 80;
 
     private record ReplayedId(long position, long timeMs) {}
 
+    private record RowKey(long hash, long position) {}
+
     private final long startPosition;
+
+    /** The live rows of a user's script that do not count, although those of the site filter may. */
+    private final Set<RowKey> removedUserRows = new HashSet<>(0);
 
     /** The deliveries whose live rows do not count. */
     private final LongSet refilteredPositions = new LongOpenHashSet(0);
@@ -39,7 +47,8 @@ final class RepairedIds {
         this.startPosition = startPosition;
     }
 
-    DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery) {
+    @Override
+    public DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery) {
         long position = delivery.getPosition();
 
         return new DuplicateTests(
@@ -53,7 +62,15 @@ final class RepairedIds {
         refilteredPositions.add(delivery.getPosition());
     }
 
-    void addIds(DeliveryOutline delivery, Set<Long> hashes) {
+    @Override
+    public void replaceUserIds(DeliveryOutline delivery, Collection<Long> liveHashes, Collection<Long> hashes) {
+        if (!hashes.equals(liveHashes) || refilteredPositions.contains(delivery.getPosition())) {
+            liveHashes.forEach(hash -> removedUserRows.add(new RowKey(hash, delivery.getPosition())));
+            addIds(delivery, hashes);
+        }
+    }
+
+    void addIds(DeliveryOutline delivery, Collection<Long> hashes) {
         for (long hash : hashes) {
             idsByHash.put(hash, new ReplayedId(delivery.getPosition(), delivery.getTimeMs()));
         }
@@ -79,7 +96,7 @@ final class RepairedIds {
 
     /** Returns whether the replay has left every delivery's ids as they were. */
     boolean isEmpty() {
-        return refilteredPositions.isEmpty() && idsByHash.isEmpty();
+        return refilteredPositions.isEmpty() && idsByHash.isEmpty() && removedUserRows.isEmpty();
     }
 
     /** Returns a row, without a cutover number, for each id on which the timelines differ. The replay must have caught up with {@code mailbox}. */
@@ -110,7 +127,7 @@ final class RepairedIds {
 
     long estimateSizeBytes() {
         return (long) (refilteredPositions.size() + discardedPositions.size()) * POSITION_SIZE_BYTES
-                + (long) idsByHash.size() * ID_SIZE_BYTES;
+                + ((long) idsByHash.size() + removedUserRows.size()) * ID_SIZE_BYTES;
     }
 
     private void addCorrection(List<TrackedId> rows, long undo, List<TrackedId> corrections) {
@@ -132,7 +149,10 @@ final class RepairedIds {
 
     /** A cutover in the window corrected only the live timeline; the replay arrives at its result by itself. */
     private boolean isValid(TrackedId row) {
-        return row.isCorrection() ? row.position() <= startPosition : !refilteredPositions.contains(row.position());
+        return row.isCorrection()
+                ? row.position() <= startPosition
+                : !refilteredPositions.contains(row.position())
+                        && !removedUserRows.contains(new RowKey(row.hash(), row.position()));
     }
 
     /** Returns the id's latest tracking in this plan. Its position and time are zero if there is none. */

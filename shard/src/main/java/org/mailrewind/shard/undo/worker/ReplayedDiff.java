@@ -32,7 +32,7 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
 
     @Override
     public MailboxDiff computeLayoutDiff() {
-        return replayer.getReplay().computeLayoutDiff(new LiveMailboxAdapter(mailbox));
+        return replayer.computeLayoutDiff(mailbox);
     }
 
     @Override

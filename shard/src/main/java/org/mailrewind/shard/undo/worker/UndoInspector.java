@@ -49,6 +49,7 @@ import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.notice.NoticeRenderer;
 import org.mailrewind.store.notice.NoticeSummary;
+import org.mailrewind.store.notice.UserFilterNotice;
 
 /** Shows an operator what an undo will do to one mailbox, or did. */
 public final class UndoInspector {
@@ -108,7 +109,9 @@ public final class UndoInspector {
         UndoMailboxView.Builder result = UndoMailboxView.newBuilder();
         if (cutover == null
                 ? undo.willCutOver(request.getAddress())
-                : repair.getRepair().hasFilterSource() || repair.getRepair().hasRescan()) {
+                : repair.getRepair().hasFilterSource()
+                        || repair.getRepair().hasRescan()
+                        || repair.getRepair().hasUserFilterSource()) {
             MailboxReplayer replayer = undo.replayMailbox(request.getAddress(), mailbox, budget);
             if (cutover == null) {
                 diff = replayer.computeDiff(mailbox);
@@ -221,8 +224,8 @@ public final class UndoInspector {
                 diff.getChangesList(),
                 diff.getFoldersList(),
                 email -> budget.charge(estimateSizeBytes(1, email)));
-        NoticeRoot root =
-                NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder().setUndo(request.getUndo()));
+        NoticeRoot root = UserFilterNotice.addReport(
+                NoticeSummary.of(records).buildRoot(NoticeRoot.newBuilder().setUndo(request.getUndo())), diff);
         result.setChangesJson(
                 NoticeRenderer.of(root, NoticeWording.getDefaultInstance()).renderWholeJson(records));
         if (Diffs.needsNotice(diff)) {

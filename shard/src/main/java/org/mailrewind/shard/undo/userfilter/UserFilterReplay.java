@@ -1,0 +1,263 @@
+package org.mailrewind.shard.undo.userfilter;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.OutboxEntry;
+import org.mailrewind.model.proto.OutgoingAction;
+import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.model.proto.UserFilterRun;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.UserFilterPlan;
+import org.mailrewind.shard.filter.FilterChain;
+import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.UserProgram;
+import org.mailrewind.shard.machine.DuplicateTests;
+import org.mailrewind.shard.machine.RepeatHeaders;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.ScannerFields;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.store.OutboxTable;
+import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.ScriptTable;
+import org.mailrewind.store.StoredMailbox;
+
+/** Runs a user's scripts in one plan of one mailbox, on the deliveries for which the recorded result may not hold. */
+public final class UserFilterReplay implements UserFilterPlan {
+    private static final int ACTION_SIZE_BYTES = 400;
+
+    /** The plan's state for {@code duplicate} tests. */
+    public interface IdTracker {
+        DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery);
+
+        /** Replaces the ids that the user's script tracked live, whether or not the site filter has run again. */
+        void replaceUserIds(DeliveryOutline delivery, Collection<Long> liveHashes, Collection<Long> hashes);
+    }
+
+    /** The outgoing mail that one delivery asked for live, and asks for in this plan. */
+    record PlannedActions(
+            long emailId,
+            boolean isRepeat,
+            Envelope envelope,
+            List<OutgoingAction> recorded,
+            List<OutgoingAction> planned,
+            long rescanUndo) {}
+
+    final ScriptTimeline timeline = new ScriptTimeline();
+
+    /** Holds each first delivery whose actions differ from the recorded ones, and each repeat with actions. */
+    final Map<Long, PlannedActions> actionsByPosition = new HashMap<>(0);
+
+    private final ShardPlan plan;
+    private final IdTracker ids;
+    private boolean hasOtherIds;
+    private long actionCount;
+    private long searchedBytes;
+
+    // Set only during a catch-up.
+    private @Nullable StoredMailbox mailbox;
+    private @Nullable Supplier<ReplayReader> reader;
+    private @Nullable String address;
+
+    /** By the undo whose script replaces the active one, or zero. Emptied when the scripts change. */
+    private final Map<Long, Optional<UserProgram>> programsByUndo = new HashMap<>(0);
+
+    public UserFilterReplay(ShardPlan plan, IdTracker ids) {
+        this.plan = plan;
+        this.ids = ids;
+    }
+
+    /** Takes the reader of the record that is being planned. */
+    public void beginCatchUp(StoredMailbox currentMailbox, Supplier<ReplayReader> currentReader) {
+        mailbox = currentMailbox;
+        reader = currentReader;
+        searchedBytes = 0;
+    }
+
+    public void endCatchUp() {
+        mailbox = null;
+        reader = null;
+        address = null;
+        programsByUndo.clear();
+    }
+
+    /** Returns the size of the emails that this catch-up has given to a script with a body test. */
+    public long getSearchedBytes() {
+        return searchedBytes;
+    }
+
+    public long estimateSizeBytes() {
+        return ACTION_SIZE_BYTES * actionCount;
+    }
+
+    @Override
+    public void planVerb(RecordOutline outline, boolean isCancelled, LongPredicate isReverted) {
+        if (outline.getAction() != Verb.ActionCase.CHANGE_SCRIPT && outline.getAction() != Verb.ActionCase.CUTOVER) {
+            return;
+        }
+        Verb verb = outline.parseRecord().getVerb();
+        ScriptTable table = new ScriptTable(getMailbox());
+        if (verb.hasCutover()) {
+            timeline.planCutover(
+                    table,
+                    outline.getPosition(),
+                    !isReverted.test(verb.getCutover().getUndo()));
+        } else {
+            timeline.planChange(table, verb.getChangeScript(), outline.getPosition(), isCancelled);
+        }
+        programsByUndo.clear();
+    }
+
+    @Override
+    public Verdict planDelivery(DeliveryOutline delivery, Verdict siteVerdict, Context context) {
+        // A duplicate had no effect live: it sent nothing and tracked no id.
+        UserFilterRun recorded = delivery.isDuplicate()
+                ? UserFilterRun.getDefaultInstance()
+                : Objects.requireNonNullElse(delivery.getUserFilter(), UserFilterRun.getDefaultInstance());
+        Verdict verdict = delivery.getVerdict();
+        List<OutgoingAction> actions = recorded.getActionsList();
+        List<Long> hashes = recorded.getTrackedIdHashesList();
+        if (mayDiffer(delivery, siteVerdict, recorded, context)) {
+            UserProgram program = FilterChain.reachesUser(siteVerdict)
+                    ? findProgram(context.userFilterUndo(), delivery.getPosition())
+                    : null;
+            DuplicateTests duplicates = ids.startDelivery(getMailbox(), delivery);
+            FilterChain.Result result = program == null
+                    ? new FilterChain.Result(siteVerdict, List.of(), "")
+                    : runProgram(program, delivery, siteVerdict, context, duplicates);
+            if (context.isInRange() || result.verdict().getTargetsCount() > 0) {
+                verdict = result.verdict();
+            }
+            actions = result.listActions();
+            hashes = List.copyOf(duplicates.getTrackedHashes());
+            hasOtherIds |= !hashes.equals(recorded.getTrackedIdHashesList());
+            if (hasUnsentAction(delivery, siteVerdict, result.verdict(), actions, recorded)) {
+                verdict = siteVerdict;
+            }
+        } else if (hasUnsentAction(delivery, siteVerdict, verdict, actions, recorded)) {
+            verdict = siteVerdict;
+        }
+        ids.replaceUserIds(delivery, recorded.getTrackedIdHashesList(), hashes);
+        if (!actions.equals(recorded.getActionsList()) || (delivery.isRepeat() && !actions.isEmpty())) {
+            actionCount += actions.size() + recorded.getActionsCount();
+            actionsByPosition.put(
+                    delivery.getPosition(),
+                    new PlannedActions(
+                            delivery.getEmailId().value(),
+                            delivery.isRepeat(),
+                            delivery.parseEnvelope(),
+                            recorded.getActionsList(),
+                            actions,
+                            context.rescanUndo()));
+        }
+        return verdict;
+    }
+
+    private boolean mayDiffer(DeliveryOutline delivery, Verdict siteVerdict, UserFilterRun recorded, Context context) {
+        return timeline.differsFromLive()
+                || context.userFilterUndo() != 0
+                || context.rescanUndo() != 0
+                || delivery.isDuplicate()
+                || !siteVerdict.equals(delivery.getSiteVerdict())
+                || (recorded.getReadsMailbox() && (hasOtherIds || context.mayHaveOtherInputs()));
+    }
+
+    /** Returns whether the script keeps no copy because of a forward or rejection that the delivery did not queue, or a cutover withdrew. */
+    private boolean hasUnsentAction(
+            DeliveryOutline delivery,
+            Verdict siteVerdict,
+            Verdict verdict,
+            List<OutgoingAction> actions,
+            UserFilterRun recorded) {
+        return !actions.isEmpty()
+                && FilterChain.lacksUserTarget(siteVerdict, verdict)
+                && actions.stream()
+                        .anyMatch(action -> action.getKind() != OutgoingKind.OUTGOING_KIND_VACATION
+                                && (!recorded.getActionsList().contains(action) || wasWithdrawn(delivery, action)));
+    }
+
+    private boolean wasWithdrawn(DeliveryOutline delivery, OutgoingAction action) {
+        OutboxEntry entry = getMailbox().getLastCutover() == delivery.getLastUndo()
+                ? null
+                : new OutboxTable(getMailbox()).findEntry(delivery.getEmailId().value(), action);
+        return entry != null && entry.getWithdrawalPosition() > delivery.getPosition();
+    }
+
+    private @Nullable UserProgram findProgram(long userFilterUndo, long position) {
+        return programsByUndo
+                .computeIfAbsent(userFilterUndo, undo -> {
+                    ScriptTable table = new ScriptTable(getMailbox());
+                    ScriptSet scripts = timeline.getScripts(table, position);
+                    return Optional.ofNullable(
+                            undo == 0
+                                    ? UserProgram.loadActive(scripts, table)
+                                    : UserProgram.loadSource(plan.getUserFilterSource(undo), scripts, table));
+                })
+                .orElse(null);
+    }
+
+    private FilterChain.Result runProgram(
+            UserProgram program,
+            DeliveryOutline delivery,
+            Verdict siteVerdict,
+            Context context,
+            DuplicateTests duplicates) {
+        ReplayReader emails = Objects.requireNonNull(reader).get();
+        EmailId emailId = delivery.getEmailId();
+        ByteBuffer storedHeader = emails.readHeader(emailId, delivery.isRepeat());
+        ByteBuffer header =
+                delivery.isRepeat() ? RepeatHeaders.decodeHeader(delivery.parseDeliver(), storedHeader) : storedHeader;
+        UserFilterRun recorded = delivery.getUserFilter();
+        if (address == null) {
+            address = Objects.requireNonNull(
+                            getMailbox().getShard().findAccount(getMailbox().getId()))
+                    .address();
+        }
+        FilterChain.Input input = new FilterChain.Input(
+                address,
+                delivery.parseEnvelope(),
+                delivery.getSizeBytes(),
+                recorded == null || recorded.getTimeMs() == 0 ? delivery.getTimeMs() : recorded.getTimeMs(),
+                applyRescan(getMailbox(), context.rescanUndo(), emailId, header),
+                emails.openEmail(emailId, storedHeader),
+                context.folderExists(),
+                duplicates);
+        searchedBytes += program.readsBody() ? delivery.getSizeBytes() : 0;
+        return evaluateChain(siteVerdict, program, input);
+    }
+
+    static FilterChain.Result evaluateChain(Verdict siteVerdict, UserProgram program, FilterChain.Input input) {
+        try (MemoryBudget.Reservation memory = FilterEvaluator.waitForMemory(input.sizeBytes(), program.readsBody())) {
+            return FilterChain.evaluateDelivery(siteVerdict, program, input, memory);
+        }
+    }
+
+    /** Returns {@code header} with the scanner's fields from the rescan of {@code rescanUndo}, unless that is zero. */
+    ByteBuffer applyRescan(StoredMailbox owner, long rescanUndo, EmailId emailId, ByteBuffer header) {
+        ScanAnswer answer = rescanUndo == 0
+                ? null
+                : RescanRows.findAnswer(owner.getShard(), plan.getRescanId(rescanUndo), emailId.value());
+        return answer == null
+                ? header
+                : ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(header), answer));
+    }
+
+    private StoredMailbox getMailbox() {
+        return Objects.requireNonNull(mailbox);
+    }
+}

@@ -1,0 +1,240 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.outbox.TestRelay;
+
+class UserFilterUndoTest extends UserFilterFixture {
+    private static final String MISFILE = "fileinto \"Junk\";";
+
+    @Test
+    void rescuedMailFollowsTheScriptOfItsTime() {
+        activateFilter(MISFILE);
+        deliverEmail("a");
+        activateScript("fileinto :create \"First\";");
+        deliverEmail("b");
+        activateScript("if body :contains \"Text\" { fileinto :create \"Second\"; }");
+        deliverEmail("c");
+        call(Requests.start().setActivateScript(""));
+        deliverEmail("d");
+        runUndo(createFilterRepair("keep;"));
+        assertThat(listMessages()).containsExactly("First: b", "INBOX: a", "INBOX: d", "Second: c");
+        revertLastUndo();
+        assertThat(listMessages()).hasSize(4).allMatch(message -> message.startsWith("Junk"));
+    }
+
+    @Test
+    void editedFilterLeavesTheOtherResultsOfAnEarlierScript() {
+        activateScript("fileinto :create \"Work\";");
+        directive.setRewindPoint(createSnapshot());
+        activateFilter("if header :is \"Subject\" \"a\" { " + MISFILE + " }");
+        List.of("a", "b", "c").forEach(this::deliverEmail);
+        assertThat(runUndo(createFilterRepair("if header :is \"Subject\" \"c\" { " + MISFILE + " }"))
+                        .getChanges())
+                .isEqualTo(2);
+        assertThat(listMessages()).containsExactly("Junk: c", "Work: a", "Work: b");
+    }
+
+    @Test
+    void duplicateTestsFollowTheRepairedTimeline() {
+        activateFilter("if header :is \"Subject\" \"a\" { " + MISFILE + " }");
+        activateScript("if duplicate { fileinto \"Archive\"; }");
+        deliverEmail("a", "Message-ID: <1@x>");
+        deliverEmail("b", "Message-ID: <1@x>");
+        deliverEmail("c", "Message-ID: <2@x>");
+        runUndo(createFilterRepair("if header :is \"Subject\" \"c\" { " + MISFILE + " }"));
+        deliverEmail("d", "Message-ID: <1@x>");
+        deliverEmail("e", "Message-ID: <2@x>");
+        assertThat(listMessages()).containsExactly("Archive: b", "Archive: d", "INBOX: a", "INBOX: e", "Junk: c");
+        verifyUndo();
+    }
+
+    @Test
+    void cancellingAClientCancelsItsForward() {
+        activateScript("fileinto \"Archive\";");
+        ScriptSet original = listScripts();
+        hijackScript(FORWARD);
+        deliverEmail("sent");
+        sendQueuedMail();
+        deliverEmail("queued");
+
+        UndoTotals totals = runUndo(cancelHijacker());
+        assertThat(List.of(totals.getScriptChanges(), totals.getAlreadySentMail(), totals.getWithdrawnMail()))
+                .containsOnly(1L);
+        assertThat(readNotice())
+                .contains(
+                        "* \"main\" was changed back.",
+                        "cannot be recalled: 1\r\n* \"sent\"\r\n  Forward to \"home@example.com\".",
+                        "before they were sent: 1\r\n* \"queued\"");
+        assertThat(listScripts()).isEqualTo(original);
+        deliverEmail("later");
+        assertThat(listMessages()).containsExactly("Archive: later", "Archive: queued", "Archive: sent");
+        assertThat(countQueuedMail()).isZero();
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        assertThat(listMessages()).containsExactly("INBOX: later", "INBOX: queued");
+        assertThat(sendQueuedMail())
+                .containsExactly("home@example.com: later", "home@example.com: queued", "home@example.com: sent");
+    }
+
+    @Test
+    void cancelledScriptChangeAloneIsACutover() {
+        hijackScript(FORWARD);
+        assertThat(runUndo(cancelHijacker()).getMailboxesChanged()).isOne();
+        assertThat(listScripts()).isEqualTo(ScriptSet.getDefaultInstance());
+    }
+
+    @Test
+    void cancellationDiscardsNothing() {
+        activateScript("discard;");
+        hijackScript("keep;");
+        deliverEmail("a");
+        runUndo(cancelHijacker());
+        assertThat(listMessages()).containsExactly("INBOX: a");
+    }
+
+    /** The larger count needs a staged cutover. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void preventedForwardIsSentOnceAcrossUndosAndReverts(int emailCount) {
+        activateFilter(MISFILE);
+        activateScript(FORWARD);
+        IntStream.range(0, emailCount).forEach(index -> deliverEmail("m" + index));
+        assertThat(replayUndo(createFilterRepair("keep;")).getLateForwards()).isEqualTo(emailCount);
+        assertThat(countQueuedMail()).isZero();
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        assertThat(revertLastUndo().getWithdrawnMail()).isEqualTo(emailCount);
+        assertThat(revertLastUndo().getLateForwards()).isEqualTo(emailCount);
+        sendQueuedMail();
+        assertThat(revertLastUndo().getAlreadySentMail()).isEqualTo(emailCount);
+        assertThat(runUndo(createFilterRepair("keep;")).getLateForwards()).isZero();
+        assertThat(sendQueuedMail()).hasSize(emailCount).doesNotHaveDuplicates();
+        assertThat(relay.acceptedMail).extracting(TestRelay.Mail::sender).containsOnly("bob@example.net");
+        assertThat(listMessages()).hasSize(emailCount).allMatch(message -> message.startsWith("INBOX"));
+    }
+
+    @Test
+    void outdatedForwardsRepliesAndRejectionsAreNotSentLate() {
+        activateFilter(MISFILE);
+        activateScript(FORWARD);
+        deliverEmail("a");
+        activateScript("vacation \"away\";");
+        deliverEmail("b", "To: ann@example.org");
+        activateScript("reject \"no\";");
+        deliverEmail("c");
+        runUndo(createFilterRepair("keep;"));
+        assertThat(countQueuedMail()).isZero();
+        assertThat(listMessages()).containsExactly("INBOX: a", "INBOX: b", "INBOX: c");
+    }
+
+    @Test
+    void withdrawnVacationReplyStartsNoPeriod() {
+        activateScript("vacation \"away\";");
+        deliverEmail("a", "To: ann@example.org");
+        assertThat(runUndo(createFilterRepair(MISFILE)).getWithdrawnMail()).isOne();
+        deliverEmail("b", "To: ann@example.org");
+        assertThat(sendQueuedMail()).containsExactly("bob@example.net: Auto: b");
+    }
+
+    @Test
+    void mailThatAwaitsTheRelaysAnswerCountsAsSent() {
+        hijackScript(FORWARD);
+        deliverEmail("a");
+        CompletableFuture<Boolean> hasArrived = new CompletableFuture<>();
+        CompletableFuture<String> answer = new CompletableFuture<>();
+        relay.finalReply = () -> {
+            hasArrived.complete(true);
+            return answer.join();
+        };
+        try (var _ = startOutbox(Duration.ZERO)) {
+            waitUntil(hasArrived::isDone);
+            assertThat(runUndo(cancelHijacker()).getAlreadySentMail()).isOne();
+            assertThat(revertLastUndo().getLateForwards()).isZero();
+            answer.complete("250 queued");
+        }
+        assertThat(sendQueuedMail()).hasSize(1);
+        assertThat(listMessages()).containsExactly("INBOX: a");
+        verifyUndo();
+    }
+
+    @Test
+    void userFilterRepairsABadRuleAndBecomesActive() {
+        activateScript("if header :is \"Subject\" \"a\" { reject \"no\"; } else { discard; }");
+        ScriptSet original = listScripts();
+        deliverEmail("a");
+        deliverEmail("b");
+        Repair.Builder repair = Repair.newBuilder().setUserFilterSource(EXTENSIONS + "fileinto \"Archive\";");
+        assertThat(runUndo(repair).getWithdrawnMail()).isOne();
+        ScriptSet repaired = listScripts();
+        assertThat(repaired.getActiveName()).isEqualTo("repaired-u1");
+        assertThat(listMessages()).containsExactly("Archive: a", "Archive: b");
+
+        revertLastUndo();
+        assertThat(listScripts()).isEqualTo(original);
+        revertLastUndo();
+        assertThat(listScripts()).isEqualTo(repaired);
+        deliverEmail("c");
+        assertThat(runUndo(repair).getMailboxesChanged()).isZero();
+        assertThat(listMessages()).containsExactly("Archive: a", "Archive: b", "Archive: c");
+        assertThat(countQueuedMail()).isZero();
+    }
+
+    /** No filter discards, so each email must be in the mailbox or have reached the relay. Each undo is verified. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void randomHistoryLosesNothingAndSendsNothingTwice(long seed) {
+        Random random = new Random(seed);
+        List<String> scripts = List.of(
+                FORWARD,
+                FORWARD,
+                "redirect :copy \"work@example.com\";",
+                "fileinto :create \"Work\";",
+                "reject \"no\";",
+                "if duplicate { fileinto \"Archive\"; }",
+                "if mailboxexists \"Work\" { " + FORWARD + " }");
+        List<String> subjects = new ArrayList<>();
+        for (int step = 0; step < 80; step++) {
+            String script = scripts.get(random.nextInt(scripts.size()));
+            String filter = "if header :contains \"Subject\" [\"" + random.nextInt(10) + "\", \"" + random.nextInt(10)
+                    + "\"] { " + MISFILE + " }";
+            switch (random.nextInt(15)) {
+                case 0 -> activateScript(script);
+                case 1 -> hijackScript(script);
+                case 2 -> activateFilter(filter);
+                case 3 -> runUndo(createFilterRepair(filter));
+                case 4 -> runUndo(cancelHijacker());
+                case 5 -> runUndo(Repair.newBuilder().setUserFilterSource(USER_EXTENSIONS + script));
+                case 6, 7 ->
+                    runUndo(
+                            directive.getUndo() == 0
+                                    ? Repair.newBuilder()
+                                    : Repair.newBuilder().addRevertedUndos(1 + random.nextLong(directive.getUndo())));
+                case 8 -> sendQueuedMail();
+                default -> {
+                    subjects.add(subjects.isEmpty() || random.nextInt(5) > 0 ? "m" + step : subjects.getLast());
+                    deliverEmail(subjects.getLast(), "Message-ID: <" + random.nextInt(3) + "@x>");
+                }
+            }
+        }
+        List<String> outcomes = new ArrayList<>(sendQueuedMail());
+        assertThat(outcomes).doesNotHaveDuplicates();
+        outcomes.addAll(listMessages());
+        assertThat(subjects)
+                .allMatch(subject -> outcomes.stream().anyMatch(outcome -> outcome.endsWith(": " + subject)));
+    }
+}

@@ -1,0 +1,33 @@
+package org.mailrewind.store.cutover;
+
+import org.mailrewind.model.proto.ScriptEntry;
+import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.model.proto.UserFilterDiff;
+import org.mailrewind.store.OutboxTable;
+import org.mailrewind.store.ScriptTable;
+import org.mailrewind.store.StoredMailbox;
+
+/** Applies a cutover's changes to the scripts and the outbox. Their rows hold its position, so the apply thread writes them. */
+final class UserFilterCutover {
+    private UserFilterCutover() {}
+
+    /** The caller writes the head of {@code mailbox}. */
+    static void applyDiff(StoredMailbox mailbox, UserFilterDiff diff, long position) {
+        ScriptTable table = new ScriptTable(mailbox);
+        if (diff.hasScripts()) {
+            ScriptSet.Builder scripts = diff.getScripts().toBuilder();
+            for (ScriptEntry.Builder script : scripts.getScriptsBuilderList()) {
+                if (script.getVersion() == 0) {
+                    script.setVersion(position);
+                    table.putSource(position, diff.getInstalledSourceBytes());
+                }
+            }
+            table.replaceSet(scripts.build(), position);
+        }
+        OutboxTable outbox = new OutboxTable(mailbox);
+        diff.getWithdrawalsList()
+                .forEach(entry ->
+                        outbox.withdrawMail(entry.getEmailId(), entry.getMail().getAction(), position));
+        diff.getLateForwardsList().forEach(entry -> outbox.queueMail(entry, position));
+    }
+}
