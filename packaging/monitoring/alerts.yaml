@@ -139,3 +139,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days."
+      - alert: MailrewindOutboxDelayed
+        expr: mailrewind_outbox_age_seconds > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "Outgoing mail on {{ $labels.instance }} has waited for more than 15 minutes. Check the relay."

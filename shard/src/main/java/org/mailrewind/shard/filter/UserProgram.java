@@ -24,7 +24,7 @@ import org.mailrewind.store.StoredMailbox;
 /** A user's active script with the scripts that it includes, all compiled. Immutable. */
 public final class UserProgram {
     /** The share of the heap that holds compiled scripts, for all shards of the process. */
-    static final long CACHE_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long CACHE_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -91,16 +91,6 @@ public final class UserProgram {
         } catch (MemoryMeter.LimitExceededException e) {
             return new ScriptResult(List.of(), List.of(), String.valueOf(e.getMessage()));
         }
-    }
-
-    static long getCacheSizeBytes() {
-        SCRIPTS_BY_SOURCE.cleanUp();
-        return SCRIPTS_BY_SOURCE
-                .policy()
-                .eviction()
-                .orElseThrow()
-                .weightedSize()
-                .orElseThrow();
     }
 
     private boolean hasScript(Predicate<UserScript> predicate) {
