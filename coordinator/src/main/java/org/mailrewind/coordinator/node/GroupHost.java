@@ -121,6 +121,7 @@ final class GroupHost implements ShardReplicas {
         return shards.findScrubAge();
     }
 
+    @Override
     public void describeOutbox(NodeReport.Builder report) {
         shards.describeOutbox(report);
     }

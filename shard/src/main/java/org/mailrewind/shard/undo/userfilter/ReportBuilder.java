@@ -33,7 +33,7 @@ final class ReportBuilder {
     void compareScripts(ScriptSet before, ScriptSet after) {
         for (ScriptEntry script : before.getScriptsList()) {
             ScriptEntry successor = ScriptSets.findScript(after, script.getName());
-            if (!script.equals(successor)) {
+            if (successor == null || !script.equals(successor)) {
                 addScript(
                         script.getName(),
                         successor == null

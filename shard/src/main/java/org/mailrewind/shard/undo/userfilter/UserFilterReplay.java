@@ -1,7 +1,6 @@
 package org.mailrewind.shard.undo.userfilter;
 
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         DuplicateTests startDelivery(StoredMailbox mailbox, DeliveryOutline delivery);
 
         /** Replaces the ids that the user's script tracked live, whether or not the site filter has run again. */
-        void replaceUserIds(DeliveryOutline delivery, Collection<Long> liveHashes, Collection<Long> hashes);
+        void replaceUserIds(DeliveryOutline delivery, List<Long> liveHashes, List<Long> hashes);
     }
 
     /** The outgoing mail that one delivery asked for live, and asks for in this plan. */

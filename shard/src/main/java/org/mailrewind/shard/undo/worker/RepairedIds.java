@@ -63,7 +63,7 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
     }
 
     @Override
-    public void replaceUserIds(DeliveryOutline delivery, Collection<Long> liveHashes, Collection<Long> hashes) {
+    public void replaceUserIds(DeliveryOutline delivery, List<Long> liveHashes, List<Long> hashes) {
         if (!hashes.equals(liveHashes) || refilteredPositions.contains(delivery.getPosition())) {
             liveHashes.forEach(hash -> removedUserRows.add(new RowKey(hash, delivery.getPosition())));
             addIds(delivery, hashes);
