@@ -13,6 +13,7 @@ Each patch applies to the commit that it or its entry names.
 - [Every behaviour change of 0.3.0](design/changes-of-0.3.0.md)
 - [The cluster's time](design/cluster-time.md)
 - [The remaining cost of the commit](design/commit-cost.md)
+- [Comparing the undo of two builds](design/comparing-undo-builds.md)
 - [Testing the modules concurrently](design/concurrent-tests.md)
 - [What the console's draft holds](design/console-drafts.md)
 - [The web console](design/console.md)
@@ -60,6 +61,7 @@ Each patch applies to the commit that it or its entry names.
 - [Comparing replicas](design/replica-comparison.md)
 - [Replica sets](design/replica-sets.md)
 - [Rescanning with rspamd](design/rescan.md)
+- [Rescoring and shared scans: a proposal](design/rescore-proposal.md)
 - [Bounding a node's disk and memory](design/resource-bounds.md)
 - [Independent review](design/review.md)
 - [Recording the input of the first scan](design/scan-records.md)
@@ -83,7 +85,9 @@ Each patch applies to the commit that it or its entry names.
 - [Implementing version 2 of the undo rules](design/undo-rules-version-2.md)
 - [Speed work that was not applied](design/undo-speed-after-0.2.0.md)
 - [Keeping clients fast during an undo](design/undo-throttle.md)
-- [Two patches that wait for a tester](design/unmerged-work.md)
+- [Unmerged patches](design/unmerged-work.md)
+- [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
+- [The language of users' scripts, and ManageSieve](design/user-script-language.md)
 
 ## Bugs
 
@@ -148,6 +152,7 @@ Each patch applies to the commit that it or its entry names.
 - [A rescan with an unchanged rspamd moved mail](bugs/delivery-3-7-8-16-20-23-clients-1-2-W17-rescan-input.md)
 - [`duplicate` and `mailboxexists` answered from the wrong timeline](bugs/delivery-5-6-9-17-undo-5-races-7-12-mailbox-tests-across-timelines.md)
 - [A recovered shard depended on one copy (discard-2)](bugs/discard-2-single-copy-after-recovery.md)
+- [edition-1: rule 10 stopped at the family](bugs/edition-1-reliance-across-families.md)
 - [An encoded MD5-crypt hash was refused](bugs/encoded-md5-crypt-is-refused.md)
 - [Adopted filters were not ordered against the open repair (epoch-1, epoch-2)](bugs/epoch-1-adopted-filter-and-repair-order.md)
 - [A rewind to a lost filter omitted the writes before its repeat (epoch-3)](bugs/epoch-3-rewind-to-lost-filter.md)
@@ -175,7 +180,7 @@ Each patch applies to the commit that it or its entry names.
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
 - [An undo that cancels an APPEND left a running COPY partial (group-4)](bugs/group-4-cancelled-append-interrupts-copy.md)
-- [A family of over 16,384 messages loses its guard (guard-1, open)](bugs/guard-of-large-family.md)
+- [A family of over 16,384 messages loses its guard (guard-1)](bugs/guard-of-large-family.md)
 - [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
 - [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
 - [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
@@ -284,6 +289,7 @@ Each patch applies to the commit that it or its entry names.
 - [Two UIDs of one message in different pages (proof-1, proof-2)](bugs/proof-1-2-one-message-in-two-pages.md)
 - [A discarded replica omits purged mail that is older than the retention window (proof-3)](bugs/proof-3-old-purged-mail-is-not-kept.md)
 - [proof-4: conflicting replicas pass for an intact majority](bugs/proof-4-conflicting-majority-is-not-lossy.md)
+- [proof-5: UIDVALIDITY falls when a forced recovery is lost with its survivor](bugs/proof-5-unwitnessed-renewal.md)
 - [Waiting commands were paced as if they computed (protocols-1, protocols-7)](bugs/protocols-1-7-waits-count-as-processor-time.md)
 - [One-byte TLS records filled the heap, and quotes were dropped (protocols-10, protocols-12)](bugs/protocols-10-12-small-records-and-quoted-dots.md)
 - [protocols-11: a rescan posted the sender that Postfix had rewritten](bugs/protocols-11-rescan-posts-rewritten-sender.md)
@@ -308,6 +314,7 @@ Each patch applies to the commit that it or its entry names.
 - [The feature level rose past a running front-end of the old release (record-6)](bugs/record-6-level-rises-past-running-frontend.md)
 - [recovery-1: re-created replicas elect an outdated node](bugs/recovery-1-recreated-replicas.md)
 - [recovery-5 and storage-7: nearly full disks stopped reads](bugs/recovery-5-storage-7-full-disks.md)
+- [A reinstated notice lost `$UndoNotice`](bugs/reinstated-notice-loses-keyword.md)
 - [A retry of an adopted commit blocked all undos (replay-1)](bugs/replay-1-retried-adopted-commit.md)
 - [Misfiled mail was lost or doubled around its pending return (replay-2 to replay-7)](bugs/replay-2-to-7-pending-returns.md)
 - [replication-1 and recovery-4: a restored sole voter asks nobody](bugs/replication-1-recovery-4-restored-sole-voter.md)
@@ -346,6 +353,7 @@ Each patch applies to the commit that it or its entry names.
 - [An undo to an adopted snapshot could not cancel a later operation (salvage-6)](bugs/salvage-6-adopted-snapshot-refuses-operation.md)
 - [A salvage trusted a MANIFEST that was cut at the end of a record (salvage-7)](bugs/salvage-7-truncated-manifest-is-trusted.md)
 - [A salvage or a discard dropped readable mail](bugs/salvage-full-disk-drops-mail.md)
+- [scale-1: a rescanned score of 16 of 20 counted as 100%](bugs/scale-1-rescan-uses-old-spam-scale.md)
 - [scan-1: rspamd skipped checks above the spam threshold](bugs/scan-1-truncated-scans.md)
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
@@ -405,15 +413,22 @@ Each patch applies to the commit that it or its entry names.
 - [adaptive-transfer-rate.patch](patches/adaptive-transfer-rate.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
-- [cutover-oracle.patch](patches/cutover-oracle.patch)
+- [body-signatures.patch](patches/body-signatures.patch)
+- [commit-speed.patch](patches/commit-speed.patch)
+- [concurrent-undos.patch](patches/concurrent-undos.patch)
 - [full-stop-upgrades.patch](patches/full-stop-upgrades.patch)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
+- [ordinary-failures.patch](patches/ordinary-failures.patch)
+- [outbox-follow-up.patch](patches/outbox-follow-up.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
 - [recipient-turns.patch](patches/recipient-turns.patch)
+- [replay-speed.patch](patches/replay-speed.patch)
 - [replication-variants.patch](patches/replication-variants.patch)
+- [rescore.patch](patches/rescore.patch)
 - [reversible-return.patch](patches/reversible-return.patch)
 - [seeded-bugs](patches/seeded-bugs)
+- [serving-benchmark.patch](patches/serving-benchmark.patch)
 - [shared-keep-verdict.patch](patches/shared-keep-verdict.patch)
 - [skip-unaffected-mailboxes.patch](patches/skip-unaffected-mailboxes.patch)
 - [store-row-cache.patch](patches/store-row-cache.patch)
