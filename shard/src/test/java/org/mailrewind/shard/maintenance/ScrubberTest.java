@@ -2,6 +2,7 @@ package org.mailrewind.shard.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,7 +145,7 @@ class ScrubberTest {
         }
 
         void damageLastRow() throws IOException {
-            try (Stream<Path> files = Files.walk(directory)) {
+            try (Stream<Path> files = listFiles(directory)) {
                 Path blobFile = files.filter(file -> file.toString().endsWith(".blob"))
                         .findFirst()
                         .orElseThrow();
@@ -163,5 +164,11 @@ class ScrubberTest {
         public void reportIfCorrupt(Throwable failure) {
             corrupt |= Failures.findCorruption(failure).isPresent();
         }
+    }
+
+    /** Unlike {@link Files#walk}, it tolerates a file that RocksDB deletes meanwhile. */
+    private static Stream<Path> listFiles(Path path) {
+        File[] children = path.toFile().listFiles();
+        return children == null ? Stream.of(path) : Stream.of(children).flatMap(child -> listFiles(child.toPath()));
     }
 }
