@@ -116,7 +116,11 @@ class ManageSieveIT {
                         "-4",
                         "--port",
                         Integer.toString(CLUSTER.getAddress("sieve", 0).getPort()),
-                        "--notlsverify",
+                        "--tlscafile",
+                        CLUSTER.getCommandLine()
+                                .getCluster()
+                                .resolve("tls/ca.crt")
+                                .toString(),
                         "--user",
                         user,
                         "--passwordfd",
