@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mailrewind.cli.api.MailboxScripts;
+import org.mailrewind.sieve.SieveSyntaxException;
+import org.mailrewind.sieve.UserScript;
 
 /** Copies Dovecot's Sieve scripts into a mailbox. It never replaces a script there, or deactivates one. */
 public final class ScriptImporter {
@@ -32,6 +34,12 @@ public final class ScriptImporter {
                 if (script.getValue() && activeCount > 1) {
                     throw new IOException("the source has " + activeCount + " active scripts");
                 }
+                if (script.getValue()
+                        && errors.keySet().stream().anyMatch(files.getScripts()::containsKey)
+                        && hasIncludes(script.getKey())) {
+                    // Without the rules of an optional include, the remaining ones could discard mail.
+                    throw new IOException("it may include a script that was not imported");
+                }
                 importedCount += importScript(script.getKey(), script.getValue(), scripts) ? 1 : 0;
             } catch (IOException e) {
                 String cause = switch (e) {
@@ -43,6 +51,16 @@ public final class ScriptImporter {
             }
         }
         return new Result(importedCount, errors);
+    }
+
+    private static boolean hasIncludes(Path file) throws IOException {
+        try {
+            return !UserScript.compile(Files.readString(file))
+                    .getIncludedNames()
+                    .isEmpty();
+        } catch (SieveSyntaxException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     /** Returns false if the mailbox has the script already. */

@@ -75,6 +75,13 @@ public final class SettingFiles {
                 });
     }
 
+    /** A link from the script directory to a file outside it is a stored script, such as a shared template. */
+    private static boolean isActiveLink(Path file) throws IOException {
+        Path directory = file.resolveSibling(".").toRealPath();
+        return Files.isSymbolicLink(file)
+                && (!directory.endsWith("sieve") || file.toRealPath().startsWith(directory));
+    }
+
     private void addFile(Path file) throws IOException {
         String name = file.getFileName().toString();
         String effect = EFFECTS_BY_FILE_NAME.get(name);
@@ -82,9 +89,7 @@ public final class SettingFiles {
             // Dovecot marks the active script with a link, whose name is configurable.
             if (Files.isRegularFile(file)) {
                 scripts.merge(
-                        file.toRealPath(),
-                        name.equals(ACTIVE_SCRIPT_FILE) || Files.isSymbolicLink(file),
-                        Boolean::logicalOr);
+                        file.toRealPath(), name.equals(ACTIVE_SCRIPT_FILE) || isActiveLink(file), Boolean::logicalOr);
             } else if (Files.isSymbolicLink(file)) {
                 omittedFiles.put(
                         file, "the link to the active script is broken, so none was activated; use `sieve activate`");

@@ -169,6 +169,42 @@ class ManageSieveIT {
         assertThat(CLUSTER.run("sieve", "get", user).get("source").asText()).isEqualTo("keep;");
     }
 
+    @Test
+    void getPrintsTheScriptWithItsLineBreaksAndTabs() throws Exception {
+        String source = "# Rules\nif true {\n\tkeep;\n}\n";
+        CLUSTER.run("sieve", "put", user, CLUSTER.writeFile(source), "--name", "a", "--activate");
+
+        assertThat(CLUSTER.execute("sieve", "get", user).stdout()).isEqualTo(source);
+    }
+
+    @Test
+    void importDoesNotActivateALinkToASharedScript() throws Exception {
+        Files.createDirectories(directory.resolve("Maildir/cur"));
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("sieve")).resolve("closed.sieve"),
+                Files.writeString(directory.resolve("closed.sieve"), "discard;"));
+
+        CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+
+        assertThat(CLUSTER.run("sieve", "list", user).findValuesAsText("active"))
+                .containsExactly("false");
+    }
+
+    @Test
+    void importOmitsAnActiveScriptWhoseIncludedScriptIsRefused() throws Exception {
+        Files.createDirectories(directory.resolve("Maildir/cur"));
+        Files.writeString(
+                Files.createDirectory(directory.resolve("sieve")).resolve("allow.sieve"),
+                "require \"editheader\"; keep; stop;");
+        Files.writeString(
+                directory.resolve(".dovecot.sieve"), "require \"include\"; include :optional \"allow\"; discard;");
+
+        CommandResult result = CLUSTER.execute("mailbox", "import", user, "--maildir", directory + "/Maildir");
+
+        assertThat(CLUSTER.run("sieve", "list", user).get("scripts")).isEmpty();
+        assertThat(result.stdout()).contains("may include a script that was not imported");
+    }
+
     private Transcript openSession() throws IOException {
         Transcript sieve = new Transcript(CLUSTER.getAddress("sieve", 0));
         readResponse(sieve);
