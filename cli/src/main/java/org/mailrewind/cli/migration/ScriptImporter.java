@@ -7,7 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.sieve.SieveSyntaxException;
@@ -16,12 +16,12 @@ import org.mailrewind.sieve.UserScript;
 /** Copies Dovecot's Sieve scripts into a mailbox. It never replaces a script there, or deactivates one. */
 public final class ScriptImporter {
     /** {@code errors} has the cause and the effect for each file that was not imported. */
-    public record Result(int importedCount, SortedMap<Path, String> errors) {}
+    public record Result(int importedCount, NavigableMap<Path, String> errors) {}
 
     private ScriptImporter() {}
 
     public static Result importScripts(SettingFiles files, MailboxScripts scripts) throws InterruptedException {
-        SortedMap<Path, String> errors = new TreeMap<>(files.getOmittedFiles());
+        NavigableMap<Path, String> errors = new TreeMap<>(files.getOmittedFiles());
         long activeCount = files.getScripts().values().stream()
                 .filter(isActive -> isActive)
                 .count();

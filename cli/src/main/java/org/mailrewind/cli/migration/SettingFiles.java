@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.mailrewind.model.FolderNames;
 
@@ -29,16 +29,16 @@ public final class SettingFiles {
     /** Courier writes these entries for a folder that is not shared. */
     private static final String DEFAULT_ACL_ENTRY_PATTERN = "(owner|administrators)\\s.*";
 
-    private final SortedMap<Path, Boolean> scripts = new TreeMap<>();
-    private final SortedMap<Path, String> omittedFiles = new TreeMap<>();
+    private final NavigableMap<Path, Boolean> scripts = new TreeMap<>();
+    private final NavigableMap<Path, String> omittedFiles = new TreeMap<>();
 
     /** Returns whether each Sieve script is the active one, by its real path. */
-    SortedMap<Path, Boolean> getScripts() {
+    NavigableMap<Path, Boolean> getScripts() {
         return scripts;
     }
 
     /** Returns the effect of omitting each file that no import can copy. */
-    SortedMap<Path, String> getOmittedFiles() {
+    NavigableMap<Path, String> getOmittedFiles() {
         return omittedFiles;
     }
 
