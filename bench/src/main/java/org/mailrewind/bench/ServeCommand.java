@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.mailrewind.bench.expected.MailboxRecord;
 import org.mailrewind.bench.incident.EmailGenerator;
 import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.load.Verifier;
 import org.mailrewind.bench.report.LatencySummary;
 import org.mailrewind.bench.report.Verification;
 import org.mailrewind.bench.serve.IdleBenchmark;
+import org.mailrewind.bench.serve.MixBenchmark;
 import org.mailrewind.bench.serve.ThroughputBenchmark;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,10 +28,11 @@ final class ServeCommand extends ServerCommand {
         LMTP,
         IMAP,
         READS,
+        MIX,
         IDLE
     }
 
-    @Parameters(paramLabel = "WORKLOAD", description = "lmtp, imap, reads or idle.")
+    @Parameters(paramLabel = "WORKLOAD", description = "lmtp, imap, reads, mix or idle.")
     private Workload workload = Workload.LMTP;
 
     @Option(
@@ -53,7 +56,7 @@ final class ServeCommand extends ServerCommand {
     @Option(
             names = "--messages",
             paramLabel = "N",
-            description = "imap and reads: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
+            description = "imap, reads and mix: messages per mailbox at the start (default: ${DEFAULT-VALUE}).")
     private int messageCount = 500;
 
     @Option(
@@ -71,11 +74,37 @@ final class ServeCommand extends ServerCommand {
     @Option(
             names = "--server-pid",
             paramLabel = "PID",
-            description = "idle: measure this process and its descendants (default: the local cluster's front-ends).")
+            description =
+                    "idle and mix: measure this process and its descendants (default for idle: the local cluster's front-ends).")
     private List<Long> serverPids = new ArrayList<>();
+
+    @Option(
+            names = "--outstanding",
+            paramLabel = "N",
+            description = "mix: IMAP commands in flight (default: ${DEFAULT-VALUE}).")
+    private int outstandingCount = 32;
+
+    @Option(
+            names = "--command-rate",
+            paramLabel = "N",
+            description = "mix: IMAP commands per second (default: as many as possible).")
+    private int commandRate;
+
+    @Option(
+            names = "--delivery-rate",
+            paramLabel = "N",
+            description = "mix: deliveries per second to the mailboxes without a connection (default: none).")
+    private int deliveryRate;
 
     @Override
     Incident buildIncident() {
+        if (workload == Workload.MIX) {
+            checkUsage(commandRate >= 0 && deliveryRate >= 0, "--command-rate and --delivery-rate cannot be negative");
+            checkUsage(
+                    messageCount > 0 && outstandingCount > 0 && outstandingCount <= connectionCount,
+                    "The mix workload needs a positive --messages, and --outstanding between 1 and --connections");
+            checkUsage(mailboxCount > connectionCount, "The mix workload needs more --mailboxes than --connections");
+        }
         checkUsage(
                 mailboxCount > 0 && connectionCount > 0 && seconds > 0,
                 "--mailboxes, --connections and --seconds must be positive");
@@ -101,6 +130,9 @@ final class ServeCommand extends ServerCommand {
             printResult(result, result.describe());
             return 0;
         }
+        if (workload == Workload.MIX) {
+            return measureMix(incident, server);
+        }
         ThroughputBenchmark benchmark = new ThroughputBenchmark(
                 server.service(),
                 new EmailGenerator(incident),
@@ -118,6 +150,30 @@ final class ServeCommand extends ServerCommand {
         printResult(
                 Map.of("service", summary, "verification", verification),
                 "Served    " + summary.describe() + "\nVerified  " + verification.describe());
+        return verification.wrongMailboxes() == 0 ? 0 : 1;
+    }
+
+    private int measureMix(Incident incident, Server server) throws IOException {
+        List<MailboxRecord> recipients = server.mailboxes().subList(connectionCount, mailboxCount);
+        MixBenchmark.Result result = new MixBenchmark(
+                        server.service(),
+                        new EmailGenerator(incident),
+                        recipients,
+                        outstandingCount,
+                        commandRate,
+                        deliveryRate,
+                        serverPids)
+                .measure(
+                        connectionCount,
+                        messageCount,
+                        messageBytes,
+                        Duration.ofSeconds(warmupSeconds),
+                        Duration.ofSeconds(seconds));
+        Verification verification =
+                new Verifier(server.service(), incident, outstandingCount).verify(recipients, getProgress());
+        printResult(
+                Map.of("service", result.service(), "server_cores", result.serverCores(), "verification", verification),
+                "Served    " + result.describe() + "\nVerified  " + verification.describe());
         return verification.wrongMailboxes() == 0 ? 0 : 1;
     }
 }

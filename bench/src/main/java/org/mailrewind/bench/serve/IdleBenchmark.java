@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.load.Workers;
@@ -95,14 +94,8 @@ public record IdleBenchmark(ProtocolService service, Incident incident, List<Lon
 
     private long readServerKib() throws IOException {
         long totalKib = 0;
-        for (long pid : serverPids) {
-            ProcessHandle root = ProcessHandle.of(pid)
-                    .orElseThrow(
-                            () -> new IOException("No process " + pid + " runs on this machine. Check --server-pid."));
-            for (ProcessHandle process :
-                    Stream.concat(Stream.of(root), root.descendants()).toList()) {
-                totalKib += readProportionalSetKib(process);
-            }
+        for (ProcessHandle process : ServerProcesses.listProcesses(serverPids)) {
+            totalKib += readProportionalSetKib(process);
         }
         return totalKib;
     }

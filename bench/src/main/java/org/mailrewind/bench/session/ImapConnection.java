@@ -71,7 +71,7 @@ public final class ImapConnection implements Closeable {
     }
 
     /** Like {@link #execute(String)}, with a last argument that is a non-synchronizing literal (RFC 7888). */
-    List<Response> execute(String command, ByteBuffer literal) throws IOException {
+    public List<Response> execute(String command, ByteBuffer literal) throws IOException {
         socket.write("a " + command + " {" + literal.remaining() + "+}\r\n");
         socket.write(literal, "\r\n");
         return readResponses(command);

@@ -157,6 +157,12 @@ class BenchIT {
                         .at("/verification/mailboxes_verified")
                         .asInt())
                 .isEqualTo(8);
+        assertThat(
+                        run("bench serve mix --seed 43 --mailboxes 8 --connections 4 --outstanding 2 --delivery-rate 20 --warmup-seconds 0 --seconds 1"
+                                        + " --messages 12")
+                                .at("/verification/mailboxes_verified")
+                                .asInt())
+                .isEqualTo(4);
         assertThat(run("bench re-execute --seed 6 --verbs 1000")
                         .at("/load/verbs")
                         .asInt())
