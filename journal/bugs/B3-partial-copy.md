@@ -24,9 +24,14 @@ then lasts a minute (part of B5). No mail is lost, and the client gets no `OK`. 
 
 ## During the upgrade
 
-[Staged copies](../design/atomic-copy.md) need feature level 4. Below it, the front-end now refuses a `COPY` of several pages with
-`NO [UNAVAILABLE]`. Keywords can end a page early, so it asks `measure_messages` where the first page ends. Its quota reservation is deleted.
+[Staged copies](../design/atomic-copy.md) need feature level 4. Below it, the front-end refuses a `COPY` that may take several pages with
+`NO [UNAVAILABLE]`. Its quota reservation is deleted.
 
-A shard of 0.3.0 cannot make that check inside the write. So keywords that grow past 1 MiB between the two requests still split the `COPY`,
-which a failure can then leave partial. Refusing every `COPY` of over 15 messages would close that window, but stop ordinary filing
-during every upgrade. Tests: `AtomicCopyTest.frontEndBelowLevel4RefusesACopy*`.
+| Option | Result |
+| --- | --- |
+| Refuse above 500 messages, and ask `measure_messages` whether keywords end the page earlier | Built first. Keywords that grew past 1 MiB between the two requests still split the `COPY`. |
+| The leader checks inside the write | A leader of 0.3.0 cannot, and a refusal during apply would differ between replicas of the two releases. |
+| Refuse above 15 messages, which fit one page with any keywords | Chosen. Larger copies wait for the end of the upgrade; `MOVE` is not affected. |
+
+A front-end that still runs 0.3.0 sends its pages as before, and the shard serves them as before: `UnstagedCopyTest` sends those requests.
+Test of the refusal: `AtomicCopyTest.frontEndBelowLevel4RefusesACopy*`.

@@ -166,14 +166,14 @@ class AtomicCopyTest {
     }
 
     @Test
-    void frontEndBelowLevel4RefusesACopyOfSeveralPagesAsTemporary() throws IOException {
+    void frontEndBelowLevel4RefusesACopyThatMayTakeSeveralPagesAsTemporary() throws IOException {
         SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        assertThat(client.exchange("COPY 1:501 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
+        assertThat(client.exchange("COPY 1:16 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
         assertThat(countMessages("Archive")).isZero();
-        client.run("COPY 1:500 Archive");
+        client.run("COPY 1:15 Archive");
         SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
         client.run("COPY 1:501 Archive");
-        assertThat(countMessages("Archive")).isEqualTo(1001);
+        assertThat(countMessages("Archive")).isEqualTo(516);
     }
 
     @Test

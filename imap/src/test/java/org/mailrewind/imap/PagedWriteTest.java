@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,9 +20,6 @@ import org.mailrewind.model.FeatureLevel;
 
 /** Writes that take several pages, while a second session changes the mailbox. INBOX holds the UIDs 1 to 1024. */
 class PagedWriteTest {
-    /** Marks a test whose front-end is below the level of staged copies. */
-    private static final String LEVEL_3 = "level-3";
-
     @AutoClose
     private static final TestServer SERVER = new TestServer();
 
@@ -36,7 +32,7 @@ class PagedWriteTest {
     private TestClient other;
 
     @BeforeEach
-    void fillInbox(TestInfo test) throws IOException {
+    void fillInbox() throws IOException {
         SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
         client = SERVER.logIn(address);
         other = SERVER.logIn(address);
@@ -47,7 +43,6 @@ class PagedWriteTest {
         }
         client.run("CREATE Keep");
         client.run("COPY 1:2 Keep");
-        SERVER.setClientFeatureLevel(test.getTags().contains(LEVEL_3) ? FeatureLevel.RELEASE_0_3 : FeatureLevel.LATEST);
     }
 
     @AfterEach

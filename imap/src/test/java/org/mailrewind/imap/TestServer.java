@@ -134,6 +134,11 @@ final class TestServer implements AutoCloseable {
                 .setSetAlias(SetAlias.newBuilder().setAlias(alias).setMailbox(address)));
     }
 
+    /** Sends {@code request} like a front-end, so that faults and concurrent writes apply to it. */
+    MailboxResponse call(MailboxRequest request) {
+        return intercept(request).join();
+    }
+
     void setPassword(String address, String password) {
         setPasswordHash(address, PasswordHashes.hashPassword(password));
     }

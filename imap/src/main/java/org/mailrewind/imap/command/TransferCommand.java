@@ -95,9 +95,8 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
 
     private Placed transferPages(Session session, Selection selection, UidSet uids) {
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        // The size counts too, because the level may have risen since needsStage.
-        if (!move && (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT || !isAtLevel4(session))) {
-            session.getMailbox().readBeforeWrite(() -> UnstagedTransfers.checkCopyFitsOnePage(session, selection));
+        if (!move) {
+            UnstagedTransfers.checkCopyFitsOnePage(uids);
         } else if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
             session.getMailbox().readBeforeWrite(() -> prepareLaterPages(session, uids, selection.getRequireAll()));
         }
