@@ -378,7 +378,7 @@ final class MailboxCommands extends BaseCommand {
         }
         printResult(
                 result,
-                _ -> formatFields(result, "folders", "exported", "existing", "warnings")
+                _ -> formatFields(result, "folders", "exported", "existing", "scripts", "warnings")
                         + formatSection("Not exported", result.path("failures"), "folder", "error"));
         return reportFailures(result, "exported");
     }

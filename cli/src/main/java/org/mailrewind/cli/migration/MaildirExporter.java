@@ -27,8 +27,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 
 /**
@@ -67,7 +69,7 @@ public final class MaildirExporter {
         listing = new ConsistentListing(client, address);
     }
 
-    /** Returns the counts {@code folders}, {@code exported} and {@code existing}, with {@code warnings} and {@code failures}. */
+    /** Returns the counts {@code folders}, {@code exported}, {@code existing} and {@code scripts}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
         createPrivateDirectory(root);
@@ -116,6 +118,9 @@ public final class MaildirExporter {
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
         }
+        int scriptCount = client.hasFeatureLevel(FeatureLevel.RELEASE_0_4)
+                ? ScriptExporter.exportScripts(new MailboxScripts(client, address), root)
+                : 0;
         long messageCount = foldersByDirectory.values().stream()
                 .mapToLong(folder -> folder.uidsByBaseName().size())
                 .sum();
@@ -123,6 +128,7 @@ public final class MaildirExporter {
                 .put("folders", result.mailbox().path("folders").size())
                 .put("exported", exportedCount.sum())
                 .put("existing", Math.max(0, messageCount - exportedCount.sum()))
+                .put("scripts", scriptCount)
                 .<ObjectNode>set("warnings", warnings)
                 .set("failures", failures);
     }

@@ -60,7 +60,7 @@ final class MaildirWriter implements Closeable {
         syncDirectory(directory.resolve("cur"));
     }
 
-    private static void syncDirectory(Path path) throws IOException {
+    static void syncDirectory(Path path) throws IOException {
         try (FileChannel entries = FileChannel.open(path)) {
             entries.force(true);
         }
@@ -144,7 +144,7 @@ final class MaildirWriter implements Closeable {
         renameTemporaryFiles(files);
     }
 
-    private void renameTemporaryFiles(List<Path> files) throws IOException {
+    void renameTemporaryFiles(List<Path> files) throws IOException {
         for (Path file : files) {
             synchronized (renameLock) {
                 Files.move(getTemporaryFile(file), file, StandardCopyOption.ATOMIC_MOVE);

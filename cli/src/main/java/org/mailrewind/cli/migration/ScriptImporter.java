@@ -66,7 +66,7 @@ public final class ScriptImporter {
     /** Returns false if the mailbox has the script already. */
     private static boolean importScript(Path file, boolean isActive, MailboxScripts scripts)
             throws IOException, InterruptedException {
-        String name = MailboxScripts.getDefaultName(file);
+        String name = ScriptExporter.readScriptName(file);
         String source = Files.readString(file).replaceFirst("^\uFEFF", "");
         JsonNode listing = scripts.listScripts();
         if (listing.findValuesAsText("name").contains(name)) {

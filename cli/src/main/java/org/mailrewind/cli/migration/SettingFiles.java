@@ -15,7 +15,7 @@ import org.mailrewind.model.FolderNames;
 
 /** The filter scripts and access control lists of a Maildir's owner. */
 public final class SettingFiles {
-    private static final String ACTIVE_SCRIPT_FILE = ".dovecot.sieve";
+    static final String ACTIVE_SCRIPT_FILE = ".dovecot.sieve";
     static final String SCRIPT_EFFECT =
             "a filter script is not imported, so its rules, forwards and vacation replies stop";
     private static final String ACL_EFFECT = "an ACL is not imported, so only the owner has access to its folder";

@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
@@ -167,6 +170,33 @@ class ManageSieveIT {
         assertThat(repeat.exitStatus()).isEqualTo(1);
         assertThat(repeat.stdout()).contains("a different script named old").doesNotContain("main.sieve");
         assertThat(CLUSTER.run("sieve", "get", user).get("source").asText()).isEqualTo("keep;");
+    }
+
+    @Test
+    void importOfAnExportRestoresTheCurrentScripts() throws Exception {
+        String maildir = directory.resolve("backup").toString();
+        String unusualName = "../Gr\u00fc\u00dfe/" + "\u65e5".repeat(100);
+        AdminClient client = CLUSTER.createAdminClient();
+        MailboxScripts source = new MailboxScripts(client, user);
+        source.putScript("deleted", "discard;", true);
+        source.putScript("main.sieve", "stop;", false);
+        CLUSTER.run("mailbox", "export", user, "--maildir", maildir);
+        source.putScript(unusualName, "require \"fileinto\";\r\nfileinto \"Release 1.0\";\r\n", true);
+        source.putScript("main.sieve", SCRIPT, false);
+        source.putScript(".dovecot", "", false);
+        source.deleteScript("deleted");
+
+        for (String activeName : List.of(unusualName, "main.sieve", "")) {
+            source.activateScript(activeName);
+            MailboxScripts restored = new MailboxScripts(client, CLUSTER.createMailbox());
+            CLUSTER.run("mailbox", "export", user, "--maildir", maildir);
+            CLUSTER.run("mailbox", "import", restored.address(), "--maildir", maildir);
+
+            assertThat(restored.listScripts().get("scripts"))
+                    .containsExactlyInAnyOrderElementsOf(source.listScripts().get("scripts"));
+            assertThat(restored.getScript(unusualName)).isEqualTo(source.getScript(unusualName));
+            assertThat(restored.getScript("main.sieve")).isEqualTo(source.getScript("main.sieve"));
+        }
     }
 
     @Test
