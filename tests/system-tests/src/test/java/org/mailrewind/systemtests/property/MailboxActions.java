@@ -506,6 +506,12 @@ final class MailboxActions {
     }
 
     private void checkFollowUp(long undo) {
+        if (followUpRecords
+                .get(undo)
+                .values()
+                .removeIf(change -> mailbox.isEmailExpired(change.to().emailId()))) {
+            statistics.count("follow-up notices without a reclaimed email");
+        }
         ACKNOWLEDGED_VERB_SURVIVES.checkEqual(
                 mailbox.readNotice(model.logFollowUp(undo)),
                 NoticeRecords.of(undo, followUpRecords.get(undo).values(), List.of()),

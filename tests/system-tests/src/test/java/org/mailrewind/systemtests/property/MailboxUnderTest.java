@@ -7,7 +7,9 @@ import static org.mailrewind.systemtests.property.Checker.STORE_EQUALS_MODEL;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -49,6 +51,10 @@ final class MailboxUnderTest {
 
     private final Queue<LoggedVerb> unmatchedVerbs = new ArrayDeque<>();
     private final LossChecker lossChecker = new LossChecker(this::readNotice);
+
+    /** For each email that has lost its last message, the position of the step that removed it. */
+    private final Map<Long, Long> releasePositions = new HashMap<>();
+
     private long lastPosition;
     private Observation observation;
     private MailboxRequest.Builder lastRequest = MailboxRequest.newBuilder();
@@ -109,8 +115,23 @@ final class MailboxUnderTest {
         HISTORY_KEEPS_ORDER.checkEqual(List.copyOf(unmatchedVerbs), List.of(), "verbs that no request explains");
         STORE_EQUALS_MODEL.checkEqual(actual.contents(), model.getContents(), "the contents");
         uidChecker.checkStep(actual);
+        if (observation != null) {
+            observation
+                    .contents()
+                    .messages()
+                    .values()
+                    .forEach(message -> releasePositions.put(message.emailId(), lastPosition));
+        }
+        actual.contents().messages().values().forEach(message -> releasePositions.remove(message.emailId()));
         observation = actual;
         forwards.removeIfMissing(uidChecker.getLastUndeleted().uids().keySet());
+    }
+
+    /** Returns whether the email's last message was removed by a verb that has expired, so that the store reclaims it. */
+    boolean isEmailExpired(long emailId) {
+        try (ShardView view = shard.openView()) {
+            return releasePositions.getOrDefault(emailId, Long.MAX_VALUE) <= view.getHorizonPosition();
+        }
     }
 
     NoticeRecords readNotice(long emailId) {

@@ -20,18 +20,21 @@ import org.mailrewind.systemtests.reference.Filter;
 import org.mailrewind.systemtests.reference.Repair;
 import org.mailrewind.systemtests.reference.Verb;
 import org.mailrewind.systemtests.steps.MailboxDriver;
+import org.mailrewind.systemtests.steps.UidOrders;
 
 /** Sends the steps' requests to a new mailbox of a real shard. It does not use the reference model. */
 final class ShardDriver implements MailboxDriver {
     private final SteppedShard shard;
     private final Operator operator;
+    private final UidOrders uidOrders;
     private final String address;
     private final Map<Long, KnownPoint> pointsByPosition = new HashMap<>();
     private final Map<Named, FolderUid> retiredUids = new HashMap<>();
     private Observation observation;
     private String client = "";
 
-    ShardDriver(SteppedShard shard, Operator operator) {
+    ShardDriver(SteppedShard shard, Operator operator, UidOrders uidOrders) {
+        this.uidOrders = uidOrders;
         this.shard = shard;
         this.operator = operator;
         address = "user" + shard.getPosition() + "@example.org";
@@ -74,6 +77,9 @@ final class ShardDriver implements MailboxDriver {
                         ? retiredUids.get(named)
                         : observation.uids().get(named.key()))
                 .toList();
+        if (verb.isRemoval()) {
+            uidOrders.recordRemoval(uids.stream().map(FolderUid::uid).toList());
+        }
         Selection.Builder selection = Selection.newBuilder()
                 .setFolderId(uids.isEmpty() ? 0 : uids.getFirst().folderId())
                 .setUids(UidSet.of(uids.stream().mapToLong(FolderUid::uid).toArray())
@@ -86,6 +92,12 @@ final class ShardDriver implements MailboxDriver {
 
     @Override
     public long purgeFolder(String folder) {
+        uidOrders.recordRemoval(observation.contents().messages().entrySet().stream()
+                .filter(entry -> entry.getValue().folder().equals(folder))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .map(key -> observation.uids().get(key).uid())
+                .toList());
         long operationId = operator.purgeFolder(folder, address);
         readObservation();
         return operationId;

@@ -13,6 +13,7 @@ import org.mailrewind.systemtests.steps.Comparison;
 import org.mailrewind.systemtests.steps.Invariant;
 import org.mailrewind.systemtests.steps.MailboxDriver;
 import org.mailrewind.systemtests.steps.ModelDriver;
+import org.mailrewind.systemtests.steps.UidOrders;
 
 /** A new shard that runs histories of steps one after the other, each in a mailbox of its own. */
 final class StepScenario implements AutoCloseable {
@@ -21,6 +22,7 @@ final class StepScenario implements AutoCloseable {
 
     private final SteppedShard shard;
     private final Operator operator;
+    private final UidOrders uidOrders = new UidOrders();
 
     StepScenario(Path directory, Statistics statistics) throws IOException {
         shard = new SteppedShard(directory, new UndoOptions(1, 64 << 20, 256), FeatureLevel.LATEST);
@@ -28,11 +30,12 @@ final class StepScenario implements AutoCloseable {
     }
 
     MailboxDriver createMailbox() {
-        return new ShardDriver(shard, operator);
+        uidOrders.clear();
+        return new ShardDriver(shard, operator, uidOrders);
     }
 
     Comparison compareWithModel(Set<Rule> disabledRules) {
-        return new Comparison(this::createMailbox, () -> new ModelDriver(disabledRules));
+        return new Comparison(this::createMailbox, () -> new ModelDriver(disabledRules, uidOrders));
     }
 
     void compareHistories(long seed) {

@@ -20,6 +20,7 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.systemtests.reference.Rule;
 import org.mailrewind.systemtests.steps.Comparison;
 import org.mailrewind.systemtests.steps.Example;
+import org.mailrewind.systemtests.steps.StepRunner;
 
 /**
  * Compares a real shard with the reference model, and checks the invariants on it. History expires for negative seeds.
@@ -138,6 +139,29 @@ final class UndoPropertyTest {
     @Test
     void commandSequencesMatchModel(@TempDir Path directory) {
         runStepScenarios(directory, StepScenario::compareHistories);
+    }
+
+    /** The last expunge names two messages whose UID order is the reverse of their id order. */
+    @Test
+    void returnTakesRemovedMessageWithHighestUid(@TempDir Path directory) throws IOException {
+        String history =
+                "deliver INBOX; X sync INBOX $c; X copy $c Junk; X mark-copied $c; copy-move Junk Work; cancel; "
+                        + "move INBOX Trash; copy Work:1 Archive; add Trash \\Flagged; delete Work; X move Trash Archive; delete Archive";
+        try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
+            assertThat(new StepRunner(scenario.createMailbox()).run(history).describePlacements())
+                    .containsExactly("inbox\\flagged");
+            assertThat(scenario.compareWithModel(Set.of()).findMismatch(List.of(history.split("; "))))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void followUpNoticeOmitsReclaimedEmail(@TempDir Path directory) throws IOException {
+        Statistics statistics = new Statistics();
+
+        Scenario.run(-56, directory, Set.of(), statistics);
+
+        assertThat(statistics.getCounts()).containsKey("follow-up notices without a reclaimed email");
     }
 
     @Test

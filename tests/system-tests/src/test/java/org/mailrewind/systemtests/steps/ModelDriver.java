@@ -18,6 +18,7 @@ import org.mailrewind.systemtests.reference.Verb;
 /** Sends the requests to the reference model. */
 public final class ModelDriver implements MailboxDriver {
     private final ReferenceMailbox model;
+    private final UidOrders uidOrders;
     private final Map<Email, Long> deliveredIds = new HashMap<>();
     private final Map<Long, Integer> numbersByEmailId = new HashMap<>();
     private String client = "";
@@ -25,6 +26,11 @@ public final class ModelDriver implements MailboxDriver {
     private long undoCount;
 
     public ModelDriver(Set<Rule> disabledRules) {
+        this(disabledRules, new UidOrders());
+    }
+
+    public ModelDriver(Set<Rule> disabledRules, UidOrders uidOrders) {
+        this.uidOrders = uidOrders;
         model = new ReferenceMailbox(_ -> ++position, disabledRules, true);
     }
 
@@ -75,7 +81,7 @@ public final class ModelDriver implements MailboxDriver {
                 .map(Named::key)
                 .filter(key -> !model.isCopiedAndHasOtherMessage(key, wasCopied))
                 .collect(Collectors.toSet());
-        model.logClientVerb(client, verb, messages, skipped);
+        model.logClientVerb(client, verb, verb.isRemoval() ? uidOrders.sortRemoval(messages) : messages, skipped);
     }
 
     @Override
@@ -84,7 +90,8 @@ public final class ModelDriver implements MailboxDriver {
                 .map(model::nameMessage)
                 .filter(named -> named.observedFolder().equals(folder))
                 .toList();
-        return model.logOperatorVerb(position + 1, new Verb.Purge(), messages).operationId();
+        return model.logOperatorVerb(position + 1, new Verb.Purge(), uidOrders.sortRemoval(messages))
+                .operationId();
     }
 
     @Override
