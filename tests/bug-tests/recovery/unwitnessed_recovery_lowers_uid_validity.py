@@ -4,6 +4,7 @@
 Trigger:  the shard is recovered by force from storage3, and a client reads its new UIDVALIDITY. storage3 is lost, the front-end
           restarts, and the other nodes return.
           resumed: the operator runs `cluster resume`. emptied: storage3 starts with an empty disk.
+          second-frontend: as resumed, but the front-end is lost too, and one that started before the recovery takes over.
           With --control, the operator runs `cluster force-recover` instead.
 Expected: the UIDVALIDITY of INBOX never falls (RFC 9051, section 2.3.1.1).
 Got:      it returns to its value from before the recovery.
@@ -16,8 +17,15 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, run_main
+from cluster_harness import HOST, Cluster, run_main, wait_until
 from recovery_from_conflicting_majority_is_not_lossy import ADDRESS, read_uid_validity
+
+
+def start_second_frontend(cluster: Cluster) -> None:
+    configuration = {"role": "frontend", "listeners": [{"protocol": "imap", "listen": f"{HOST}:{cluster.base_port + 5}"}],
+                     "admin": {"listen": f"{HOST}:{cluster.base_port + 4}"}}
+    cluster.start_process("frontend2", configuration, {})
+    wait_until(lambda: any(node["name"] == "frontend2" for node in cluster.get_status().get("nodes", [])), 60, "frontend2")
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
@@ -25,6 +33,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.start_cluster()
         cluster.create_mailboxes([ADDRESS])
         cluster.deliver_email(ADDRESS, "shared")
+        if arguments.scenario == "second-frontend":
+            start_second_frontend(cluster)
         time.sleep(1)
         cluster.kill_nodes(1, 2)
         cluster.wait_until_leaderless(3)
@@ -33,13 +43,17 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         recovered_value = read_uid_validity(cluster)
         cluster.kill_nodes(3)
         cluster.stop_process("frontend", signal.SIGKILL)
+        if arguments.scenario == "second-frontend":
+            cluster.stop_process("frontend2", signal.SIGKILL)
+            shutil.rmtree(cluster.directory / "frontend")
+            (cluster.directory / "frontend2").rename(cluster.directory / "frontend")
         cluster.start_frontend()
         for number in (1, 2):
             cluster.start_node(number)
         cluster.wait_until_leaderless(1, 2)
         if arguments.control:
             cluster.run_command("cluster", "force-recover", "--accept-data-loss")
-        elif arguments.scenario == "resumed":
+        elif arguments.scenario != "emptied":
             cluster.resume_cluster()
         else:
             shutil.rmtree(cluster.get_data_directory(3))
@@ -51,4 +65,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22400, lambda parser: parser.add_argument(
-        "--scenario", choices=("resumed", "emptied"), default="resumed"))
+        "--scenario", choices=("resumed", "emptied", "second-frontend"), default="resumed"))

@@ -9,13 +9,18 @@ import org.mailrewind.client.proto.RenewalBounds;
 
 /**
  * Remembers each shard's highest renewal of UIDVALIDITY. The survivor of a forced recovery can be lost before another replica
- * has learned of its renewal. A client can have seen that renewal only through a witness, whose requests then make the
- * remaining replicas exceed it (journal/bugs/proof-5-unwitnessed-renewal.md). Thread-safe.
+ * has learned of its renewal. A client sees that renewal only after the {@link RenewalPublisher} has distributed it, and each
+ * witness then makes the remaining replicas exceed it (journal/bugs/proof-5-unwitnessed-renewal.md). Thread-safe.
  */
 public final class RenewalWitness {
+    private static final CompletableFuture<?> PUBLISHED = CompletableFuture.completedFuture(null);
+
     private final Function<RenewalBounds, CompletableFuture<?>> writer;
     private volatile RenewalBounds bounds;
     private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    private volatile RenewalBounds publishedBounds = RenewalBounds.getDefaultInstance();
+    private volatile CompletableFuture<?> nextPublication = new CompletableFuture<>();
 
     /** Creates a witness that stores nothing. */
     public RenewalWitness() {
@@ -33,12 +38,23 @@ public final class RenewalWitness {
         return bound.getSkippedCount() >= other.getSkippedCount() && bound.getMinValue() >= other.getMinValue();
     }
 
+    public static RenewalBound computeMaximum(RenewalBound bound, RenewalBound other) {
+        return RenewalBound.newBuilder()
+                .setSkippedCount(Math.max(bound.getSkippedCount(), other.getSkippedCount()))
+                .setMinValue(Math.max(bound.getMinValue(), other.getMinValue()))
+                .build();
+    }
+
+    /** Completes once the current bounds are stored. */
+    public CompletableFuture<?> getLastWrite() {
+        return lastWrite;
+    }
+
     public RenewalBounds getBounds() {
         return bounds;
     }
 
-    @Nullable
-    RenewalBound findBound(int shard) {
+    public @Nullable RenewalBound findBound(int shard) {
         return bounds.getBoundsByShardMap().get(shard);
     }
 
@@ -63,30 +79,46 @@ public final class RenewalWitness {
             return;
         }
         RenewalBounds.Builder builder = bounds.toBuilder();
-        other.getBoundsByShardMap().forEach((shard, bound) -> {
-            RenewalBound known = bounds.getBoundsByShardOrDefault(shard, bound);
-            builder.putBoundsByShard(
-                    shard,
-                    RenewalBound.newBuilder()
-                            .setSkippedCount(Math.max(known.getSkippedCount(), bound.getSkippedCount()))
-                            .setMinValue(Math.max(known.getMinValue(), bound.getMinValue()))
-                            .build());
-        });
+        other.getBoundsByShardMap()
+                .forEach((shard, bound) -> builder.putBoundsByShard(
+                        shard, computeMaximum(bounds.getBoundsByShardOrDefault(shard, bound), bound)));
         RenewalBounds merged = builder.build();
         if (!merged.equals(bounds)) {
-            // A request that carries the new bound must find this write when its response arrives.
+            // A reader of the new bounds must find this write.
             lastWrite = writer.apply(merged);
             bounds = merged;
         }
     }
 
-    /** Completes once every renewal that {@code response} can show is stored. */
+    /** Completes once every renewal that {@code response} can show is stored and published. */
     CompletableFuture<?> recordResponse(int shard, MailboxResponse response) {
         if (response.hasRenewal()) {
             mergeBounds(RenewalBounds.newBuilder()
                     .putBoundsByShard(shard, response.getRenewal())
                     .build());
         }
-        return lastWrite;
+        return awaitPublication(shard);
+    }
+
+    private CompletableFuture<?> awaitPublication(int shard) {
+        // This is read first, so that a publication after the comparison completes it.
+        CompletableFuture<?> publication = nextPublication;
+        RenewalBound bound = findBound(shard);
+        return bound == null
+                        || isAtLeast(
+                                publishedBounds.getBoundsByShardOrDefault(shard, RenewalBound.getDefaultInstance()),
+                                bound)
+                ? PUBLISHED
+                : publication.thenCompose(_ -> awaitPublication(shard));
+    }
+
+    /** Releases the responses that show no renewal above {@code published}. One thread calls it. */
+    void markPublished(RenewalBounds published) {
+        if (!published.equals(publishedBounds)) {
+            CompletableFuture<?> publication = nextPublication;
+            publishedBounds = published;
+            nextPublication = new CompletableFuture<>();
+            publication.complete(null);
+        }
     }
 }

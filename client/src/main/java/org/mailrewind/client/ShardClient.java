@@ -52,6 +52,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private final long clientId = new SecureRandom().nextLong();
     private final RpcClient rpc;
     private final RenewalWitness renewalWitness;
+    private final RenewalPublisher renewalPublisher;
     private final AdmissionControl admission = new AdmissionControl(System::nanoTime);
     private final WatchSender watchSender;
     private final Timer readTimer;
@@ -71,6 +72,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     /** Calls fail as unavailable until {@link #updateShardMap} has been called. */
     public ShardClient(RpcClient rpc, RenewalWitness renewalWitness, MeterRegistry registry) {
         this.renewalWitness = renewalWitness;
+        this.renewalPublisher = new RenewalPublisher(rpc, renewalWitness, System::nanoTime);
         this.rpc = rpc;
         this.watchSender = new WatchSender(rpc, System::nanoTime);
         this.readTimer = createTimer(registry, "read");
@@ -95,9 +97,18 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
             }
         }
         renewalWitness.setInstallationId(map.getInstallationId());
+        renewalPublisher.setNodes(listNodes(map));
         mapEpoch = map.getEpoch();
         featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         routes = List.copyOf(updated);
+    }
+
+    static List<NodeAddress> listNodes(ShardMap map) {
+        return map.getShardsList().stream()
+                .flatMap(placement -> placement.getReplicasList().stream())
+                .distinct()
+                .map(NodeAddress::parse)
+                .toList();
     }
 
     @Override
@@ -232,6 +243,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private void tick() {
         routes.forEach(ShardRoute::tick);
         watchSender.tick();
+        renewalPublisher.tick();
     }
 
     /** The percentiles cover the last few seconds; heartbeats carry them to {@code cluster status}. */

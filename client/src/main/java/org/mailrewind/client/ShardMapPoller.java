@@ -1,11 +1,13 @@
 package org.mailrewind.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.mailrewind.client.proto.GetShardMap;
 import org.mailrewind.client.proto.ShardMap;
@@ -14,8 +16,11 @@ import org.mailrewind.rpc.RpcClient;
 
 /** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. Each poll also exchanges the bounds of both nodes' {@link RenewalWitness}. */
 public final class ShardMapPoller implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** After a poll without an answer, the next one asks this many nodes. */
+    private static final int RETRY_NODE_COUNT = 8;
 
     private final RpcClient rpc;
     private final List<NodeAddress> seeds;
@@ -24,6 +29,7 @@ public final class ShardMapPoller implements AutoCloseable {
             Thread.ofPlatform().name("shard-map-poller").daemon().factory());
     private volatile List<NodeAddress> nodes;
     private volatile long epoch;
+    private final AtomicBoolean hasAnswer = new AtomicBoolean();
 
     /** Starts polling {@code seeds} and every node of the latest map. {@code client} gets each newer map. */
     public ShardMapPoller(RpcClient rpc, List<NodeAddress> seeds, ShardClient client) {
@@ -34,7 +40,7 @@ public final class ShardMapPoller implements AutoCloseable {
         this.seeds = List.copyOf(seeds);
         this.nodes = this.seeds;
         this.client = client;
-        scheduler.scheduleWithFixedDelay(this::pollNode, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        scheduler.scheduleWithFixedDelay(this::pollNodes, 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -42,14 +48,21 @@ public final class ShardMapPoller implements AutoCloseable {
         scheduler.shutdownNow();
     }
 
-    private void pollNode() {
-        List<NodeAddress> candidates = nodes;
-        NodeAddress node = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    private void pollNodes() {
+        List<NodeAddress> candidates = new ArrayList<>(nodes);
+        Collections.shuffle(candidates);
+        candidates.stream()
+                .limit(hasAnswer.getAndSet(false) ? 1 : RETRY_NODE_COUNT)
+                .forEach(this::pollNode);
+    }
+
+    private void pollNode(NodeAddress node) {
         GetShardMap request = GetShardMap.newBuilder()
                 .setKnownEpoch(epoch)
                 .setWitnessedRenewals(client.getRenewalWitness().getBounds())
                 .build();
         rpc.call(node, ShardMethods.GET_SHARD_MAP, request, POLL_TIMEOUT).thenAccept(map -> {
+            hasAnswer.set(true);
             adoptMap(map);
             client.getRenewalWitness().mergeBounds(map.getWitnessedRenewals());
         });
@@ -60,10 +73,9 @@ public final class ShardMapPoller implements AutoCloseable {
             return;
         }
         epoch = map.getEpoch();
-        Stream<NodeAddress> replicas = map.getShardsList().stream()
-                .flatMap(placement -> placement.getReplicasList().stream())
-                .map(NodeAddress::parse);
-        nodes = Stream.concat(seeds.stream(), replicas).distinct().toList();
+        nodes = Stream.concat(seeds.stream(), ShardClient.listNodes(map).stream())
+                .distinct()
+                .toList();
         client.updateShardMap(map);
     }
 }

@@ -83,6 +83,7 @@ final class StorageNode {
                 transport.getClient(),
                 undo,
                 context.registry));
+        shards.setRenewalWitness(shardClient.getRenewalWitness());
 
         OutboxService outbox = context.register(new OutboxService(
                 new RelayOptions(

@@ -23,6 +23,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.ShardMethods;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -47,6 +49,7 @@ import org.mailrewind.shard.maintenance.ReplaySegmentUpdater;
 import org.mailrewind.shard.maintenance.Scrubber;
 import org.mailrewind.shard.proto.FollowerMessage;
 import org.mailrewind.shard.recovery.KeptData;
+import org.mailrewind.shard.recovery.NodeRenewals;
 import org.mailrewind.shard.recovery.ValueRepairer;
 import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
@@ -86,6 +89,7 @@ public final class ShardHost implements AutoCloseable {
     private final BackgroundDeferral deferral = new BackgroundDeferral();
     private final Timer requestTimer;
     private final Future<?> maintenanceTask;
+    private volatile @Nullable NodeRenewals nodeRenewals;
     private boolean closed;
 
     public ShardHost(
@@ -140,6 +144,11 @@ public final class ShardHost implements AutoCloseable {
                 checkMs,
                 checkMs,
                 TimeUnit.MILLISECONDS);
+    }
+
+    /** Makes each led shard exceed the bounds of {@code witness}. Call it before the first replica starts. */
+    public void setRenewalWitness(RenewalWitness witness) {
+        nodeRenewals = new NodeRenewals(witness, System::nanoTime);
     }
 
     /** Starts applying {@code wrapIfWeak} to the stored password hashes of the led shards, on one background thread. */
@@ -215,6 +224,7 @@ public final class ShardHost implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the shard host is closed");
         }
+        Optional.ofNullable(nodeRenewals).ifPresent(NodeRenewals::onReplicaStart);
         ShardReplica replica = replicas.get(shard);
         if (replica == null) {
             replica = new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory);
@@ -346,12 +356,13 @@ public final class ShardHost implements AutoCloseable {
         return request.hasWatch() ? response : response.whenComplete((_, _) -> sample.stop(requestTimer));
     }
 
-    private static CompletableFuture<MailboxResponse> handleMailboxRequest(
-            ShardReplica replica, MailboxRequest request) {
+    private CompletableFuture<MailboxResponse> handleMailboxRequest(ShardReplica replica, MailboxRequest request) {
         MailboxId mailbox = MailboxId.of(new Address(request.getAddress()));
+        NodeRenewals renewals = nodeRenewals;
         return replica.getGapService()
                 .exchangeRenewals(
-                        request, checked -> replica.getMailboxService().handle(mailbox, checked));
+                        renewals == null ? request : renewals.addBound(request, replica.getFeatureLevel()),
+                        checked -> replica.getMailboxService().handle(mailbox, checked));
     }
 
     private CompletableFuture<ControlResponse> handle(ControlRequest request) {

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
@@ -193,6 +194,30 @@ class ReplicatedShardTest {
                             .getMinValue())
                     .isStrictlyBetween(witnessedValue, renewedValue);
         }
+    }
+
+    @Test
+    void shardExceedsTheRenewalThatItsNodeHasWitnessed() throws IOException {
+        level = FeatureLevel.RELEASE_0_4;
+        client.updateShardMap(
+                createShardMap().setEpoch(2).setFeatureLevel(level.getNumber()).build());
+        client.call(Requests.deliver("raises the level").build()).join();
+        long witnessedValue = readUidValidity() + 100_000_000;
+        RenewalWitness witness = new RenewalWitness();
+        witness.mergeBounds(RenewalBounds.newBuilder()
+                .putBoundsByShard(
+                        0,
+                        RenewalBound.newBuilder()
+                                .setSkippedCount(1)
+                                .setMinValue(witnessedValue)
+                                .build())
+                .build());
+        for (Node node : nodes) {
+            node.host().setRenewalWitness(witness);
+            node.host().startReplica(0, addresses);
+        }
+
+        assertThat(readUidValidity()).isGreaterThan(witnessedValue);
     }
 
     private long readUidValidity() {

@@ -47,6 +47,9 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                     + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
                     + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
                     + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+    private static final String UID_VALIDITY_RISK =
+            " If the survivor is lost before it has been copied, keep the front-ends' data directories and run this command again, not"
+                    + " `cluster resume`: UIDVALIDITY falls if the old replicas serve while every node that saw the new value is down or cut off.";
     private static final String DEFERRAL_RISK =
             " A recovered shard defers deliveries and other writes until a second replica has copied it.";
     private static final String SINGLE_COPY_RISK =
@@ -169,6 +172,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
                         "risk",
                         RISK
                                 + (acceptsSingleCopy ? SINGLE_COPY_RISK : DEFERRAL_RISK)
+                                + UID_VALIDITY_RISK
                                 + (backend.hasReachedLevel3() ? "" : UPGRADE_RISK))
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
     }

@@ -255,13 +255,17 @@ public final class StorageAgent implements AutoCloseable {
             ShardMap map = shardMap;
             // A front-end keeps the highest epoch, even if another installation has counted it.
             boolean trusted = installationCheck.getVerdict() != InstallationCheck.Verdict.UNCHECKED && !isForeign();
+            // A witness that knows its installation rejects foreign bounds itself.
+            if (trusted || !witness.getBounds().getInstallationId().isEmpty()) {
+                witness.mergeBounds(request.getWitnessedRenewals());
+            }
             if (!trusted) {
                 return completedFuture(ShardMap.getDefaultInstance());
             }
-            witness.mergeBounds(request.getWitnessedRenewals());
-            return completedFuture((map.getEpoch() > request.getKnownEpoch() ? map.toBuilder() : ShardMap.newBuilder())
+            ShardMap response = (map.getEpoch() > request.getKnownEpoch() ? map.toBuilder() : ShardMap.newBuilder())
                     .setWitnessedRenewals(witness.getBounds())
-                    .build());
+                    .build();
+            return witness.getLastWrite().thenApply(_ -> response);
         });
         server.register(
                 NodeMethods.GET_TOPOLOGY,
