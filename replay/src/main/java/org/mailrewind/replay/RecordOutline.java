@@ -6,8 +6,12 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.GuardImage;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -25,6 +29,17 @@ import org.mailrewind.model.proto.Verb;
 public final class RecordOutline {
     private static final DecodingCache<String> FOLDER_NAMES = new DecodingCache<>(bytes -> new String(bytes, UTF_8));
 
+    /** Decodes the action field of a {@link Verb}. */
+    private static final DecodingCache<Boolean> IS_DELETION = new DecodingCache<>(
+            bytes -> Verbs.isDeletion(FieldScanner.parseMessage(Verb.parser(), bytes, 0, bytes.length)));
+
+    /** Decodes a {@link MessageImage}. The ids do not affect the result. */
+    private static final DecodingCache<Boolean> IS_KEPT = new DecodingCache<>(bytes -> Message.fromImage(
+                    MessageId.of(1, 0).value(),
+                    1,
+                    FieldScanner.parseMessage(MessageImage.parser(), bytes, 0, bytes.length))
+            .isKept());
+
     /** The number is the same in each action that {@link #readActionFolder} reads. */
     private static final int ACTION_FOLDER_FIELD_NUMBER = Move.DESTINATION_FIELD_NUMBER;
 
@@ -40,6 +55,7 @@ public final class RecordOutline {
     private int clientAddressEnd;
 
     private int actionNumber;
+    private int actionTagStart;
     private int actionStart;
     private int actionEnd;
     private boolean hasLayoutEvents;
@@ -176,6 +192,34 @@ public final class RecordOutline {
         }
     }
 
+    /** Returns {@link Verbs#isDeletion} of the record's verb. */
+    public boolean isDeletion() {
+        return switch (getAction()) {
+            case DELIVER, FETCH, CUTOVER, ACTION_NOT_SET -> false;
+            default -> IS_DELETION.decodeRange(in.bytes, actionTagStart, actionEnd);
+        };
+    }
+
+    /** Returns whether {@code predicate}, which must not use this outline, holds for the email of a kept before image. */
+    public boolean testAnyKeptEmail(LongPredicate predicate) {
+        for (int index = 0; index < messageCount; index++) {
+            if (wasKept(index) && predicate.test(getEmailId(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean wasKept(int index) {
+        int end = imageBounds[2 * index + 1];
+        for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
+            if (in.readField(end) == MessageImages.BEFORE_FIELD_NUMBER) {
+                return IS_KEPT.decodeRange(in.bytes, in.valueStart, in.offset);
+            }
+        }
+        return false;
+    }
+
     private long getEmailId(int index) {
         return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
     }
@@ -221,9 +265,11 @@ public final class RecordOutline {
     private void readVerb() {
         int verbEnd = in.enterField();
         while (in.offset < verbEnd) {
+            int tagStart = in.offset;
             int fieldNumber = in.readField(verbEnd);
             if (fieldNumber != Verb.MESSAGES_FIELD_NUMBER) {
                 actionNumber = fieldNumber;
+                actionTagStart = tagStart;
                 actionStart = in.valueStart;
                 actionEnd = in.offset;
             }

@@ -31,6 +31,12 @@ public interface ReplaySource extends LiveMailboxView {
     @Nullable
     ContentKey findContentKey(EmailId id);
 
+    /** Returns zero if the email has no Message-ID, or is not stored. */
+    default long findMessageIdHash(EmailId id) {
+        ContentKey key = findContentKey(id);
+        return key == null ? 0 : key.messageIdHash();
+    }
+
     /** Returns the emails that have a live message and the nonzero {@code messageIdHash}. */
     List<EmailId> listLiveEmails(long messageIdHash);
 

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongPredicate;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.replay.ReplaySource;
-import org.mailrewind.replay.ReplaySource.ContentKey;
 
 /**
  * Rule 10: finds, by Message-ID, the emails that the deletion of another edition would reinstate. It reads no row before the
@@ -27,23 +26,28 @@ final class EditionIndex {
 
     /** Visits the emails with the Message-ID of {@code emailId}, and removes those for which {@code visitor} returns true. */
     void takeEditions(long emailId, ReplaySource source, LongPredicate visitor) {
-        for (long unreadId : unreadEmailIds) {
-            long hash = readMessageIdHash(unreadId, source);
-            if (hash != 0) {
-                emailIdsByHash.computeIfAbsent(hash, _ -> new LongArrayList(1)).add(unreadId);
-            }
-        }
-        unreadEmailIds.clear();
-        long hash = readMessageIdHash(emailId, source);
+        indexUnreadEmails(source);
+        long hash = source.findMessageIdHash(new EmailId(emailId));
         LongList editionIds = emailIdsByHash.get(hash);
         if (editionIds != null && editionIds.removeIf(visitor) && editionIds.isEmpty()) {
             emailIdsByHash.remove(hash);
         }
     }
 
-    /** Returns zero for an email without a Message-ID. */
-    private static long readMessageIdHash(long emailId, ReplaySource source) {
-        ContentKey key = source.findContentKey(new EmailId(emailId));
-        return key == null ? 0 : key.messageIdHash();
+    /** Returns whether another email here has the Message-ID of {@code emailId}. */
+    boolean hasOtherEdition(long emailId, ReplaySource source) {
+        indexUnreadEmails(source);
+        LongList editionIds = emailIdsByHash.get(source.findMessageIdHash(new EmailId(emailId)));
+        return editionIds != null && (editionIds.size() > 1 || editionIds.getLong(0) != emailId);
+    }
+
+    private void indexUnreadEmails(ReplaySource source) {
+        for (long unreadId : unreadEmailIds) {
+            long hash = source.findMessageIdHash(new EmailId(unreadId));
+            if (hash != 0) {
+                emailIdsByHash.computeIfAbsent(hash, _ -> new LongArrayList(1)).add(unreadId);
+            }
+        }
+        unreadEmailIds.clear();
     }
 }

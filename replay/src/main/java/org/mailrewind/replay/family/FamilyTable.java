@@ -88,7 +88,9 @@ final class FamilyTable {
         }
         outline.visitEmailIds(partCreator);
         listUnnamedFamilies(outline).forEach(this::getPart);
-        if (!editions.isEmpty() && isDeletion(outline)) {
+        if (!editions.isEmpty()
+                && outline.isDeletion()
+                && outline.testAnyKeptEmail(emailId -> editions.hasOtherEdition(emailId, source))) {
             addEditionParts(outline, source);
         }
         if (parts.isEmpty()) {
@@ -137,12 +139,6 @@ final class FamilyTable {
                         : takeFolderUsers(outline.readActionFolder());
             default -> List.of();
         };
-    }
-
-    private static boolean isDeletion(RecordOutline outline) {
-        return outline.getAction() != Verb.ActionCase.DELIVER
-                && outline.getAction() != Verb.ActionCase.FETCH
-                && Verbs.isDeletion(outline.parseRecord().getVerb());
     }
 
     /** Rule 10: gives the deletion to the other families with the Message-ID of a kept message that it names. */
