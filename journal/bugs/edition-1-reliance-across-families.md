@@ -22,3 +22,12 @@ Both histories are in `examples/past-losses.txt`. They end without a message if 
 I guessed that the standard incident has no unprotected family. Its repair also moves phishing mail to Junk, so it does.
 In `StoredReplayBenchmark` (276,692 verbs, loaded machine, 2.4 µs of CPU per verb), parsing records to recognize deletions
 took 17% of the samples, and reading email rows 12%.
+
+Two changes address that. Each figure is the median of a process's last five rounds; the builds ran alternately, with equal
+checksums. The machine's noise exceeds the differences in time, so only the gain in allocation is established.
+
+| Build | ns of CPU per verb | Allocated bytes per verb |
+| --- | --- | --- |
+| The fix | 1,545; 2,011; 1,532 | 1,186 |
+| Deletions recognized in the outline | 2,002; 1,321; 1,555 | 693 |
+| And Message-ID hashes in the replay segments | 1,240; 1,640; 1,575 | 674 |

@@ -9,6 +9,7 @@ import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.FieldSet;
+import org.mailrewind.store.segment.MessageIdHashes;
 import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentReader;
 
@@ -24,6 +25,7 @@ public final class ReplayReader implements AutoCloseable {
     private final @Nullable ViewSegments segments;
     private final HistoryRange history;
     private @Nullable EmailReader bodies;
+    private MessageIdHashes messageIdHashes = new MessageIdHashes();
 
     // Of the current record.
     private @Nullable SegmentEntry entry;
@@ -40,10 +42,12 @@ public final class ReplayReader implements AutoCloseable {
 
     /** Visits the records after {@code position}, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
+        messageIdHashes = new MessageIdHashes();
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
             @Override
             public void visitEntry(SegmentEntry next) {
                 entry = next;
+                messageIdHashes.addEntry(next);
                 visitRow(next.getArray(), next.getRowStart(), next.getRowEnd(), visitor);
             }
 
@@ -80,6 +84,11 @@ public final class ReplayReader implements AutoCloseable {
                 visitor.visitRecord(completed, 0, completed.length);
             }
         }
+    }
+
+    /** Returns the Message-ID hash of an email that a visited record delivered, or zero if that would take a read. */
+    public long findMessageIdHash(EmailId id) {
+        return messageIdHashes.findHash(id.value());
     }
 
     /** Returns the UID of the only message that the current record, a delivery, has created. */

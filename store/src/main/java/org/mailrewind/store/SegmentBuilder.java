@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
@@ -103,26 +104,30 @@ public final class SegmentBuilder {
 
                 @Override
                 public void visitGap(long gapAfter, long gapLast) {
+                    StoredMailbox mailbox = view.findMailbox(id);
                     history.visitRows(
                             gapAfter,
                             gapLast,
-                            (bytes, sizeBytes) -> writeRow(Arrays.copyOf(bytes, sizeBytes), history, writer));
+                            (bytes, sizeBytes) -> writeRow(Arrays.copyOf(bytes, sizeBytes), mailbox, history, writer));
                 }
             });
         }
         writer.endMailbox(id.value());
     }
 
-    private static void writeRow(byte[] row, HistoryRange history, SegmentWriter writer) {
+    private static void writeRow(
+            byte[] row, @Nullable StoredMailbox mailbox, HistoryRange history, SegmentWriter writer) {
         Decoder in = new Decoder(row);
         HistoryTable.readPreamble(in);
         HistoryRecord record = in.readMessage(HistoryRecord.parser());
         byte[] header = null;
+        StoredEmail email = null;
         if (record.getVerb().hasDeliver() && record.getVerb().getDeliver().getRepeatOf() == 0) {
             ByteBuffer stored = history.readHeader(new EmailId(record.getPosition()));
             header = new byte[stored.remaining()];
             stored.get(stored.position(), header);
+            email = mailbox == null ? null : mailbox.getEmails().find(new EmailId(record.getPosition()));
         }
-        writer.addRow(record.getPosition(), row, header);
+        writer.addRow(record.getPosition(), row, header, email == null ? 0 : email.messageIdHash());
     }
 }

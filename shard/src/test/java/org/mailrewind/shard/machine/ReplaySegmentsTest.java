@@ -73,7 +73,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay2", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay3", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -92,7 +92,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay2");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay3");
     }
 
     @Test
@@ -107,14 +107,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactly("15-25.replay2");
+        assertThat(listSegmentNames()).containsExactly("15-25.replay3");
     }
 
     @Test
     void deletesSegmentsAfterADay() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("10-20.replay2", "20-30.replay2");
+        assertThat(listSegmentNames()).containsExactly("10-20.replay3", "20-30.replay3");
     }
 
     @Test
@@ -123,7 +123,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         shard.updateSegments(Files.size(shard.listSegmentFiles().getLast()));
         shard.updateSegments(Long.MAX_VALUE);
-        assertThat(listSegmentNames()).containsExactly("20-30.replay2");
+        assertThat(listSegmentNames()).containsExactly("20-30.replay3");
 
         shard.deliverMany(10, "INBOX");
         shard.updateSegments(0);

@@ -88,6 +88,28 @@ class ReplayShortcutsTest extends ShardFixture {
     }
 
     @Test
+    void segmentsIdentifyEditions() throws IOException {
+        for (String fields :
+                List.of("<a@example.org>\r\nX-Score: 9", "<b@example.org>\r\nX-Score: 9", "<a@example.org>")) {
+            MailboxRequest.Builder request = Requests.deliver(fields);
+            request.getDeliverBuilder()
+                    .getContentBuilder()
+                    .setData(ByteString.copyFromUtf8("Message-ID: " + fields + "\r\n\r\ntext\r\n"));
+            shard.apply(TestShard.prepare(request, fields.contains("X-Score") ? "INBOX" : "Work"));
+        }
+        shard.write(Requests.deleteFolder("Work"));
+        shard.updateSegments(Long.MAX_VALUE);
+
+        Result expected = replay("discard;", 0, false);
+
+        // Email 1 stays, because the user has deleted its other edition.
+        assertThat(expected.diff().getChangesList())
+                .extracting(change -> change.getEmailId())
+                .containsExactly(2L);
+        assertThat(replay("discard;", 0, true)).isEqualTo(expected);
+    }
+
+    @Test
     void keepsRecordedVerdictsOnlyOfThisRelease() throws IOException {
         startShardAt(FeatureLevel.RELEASE_0_1);
         // The built-in filter, which both deliveries record, would have kept them in INBOX.

@@ -6,7 +6,7 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /**
- * One verb in a block: its position, its history row, and for a delivery its header's size and {@linkplain FieldSet
+ * One verb in a block: its position, its history row, and for a delivery its header's size, its Message-ID hash and {@linkplain FieldSet
  * packed} fields. One thread reuses an instance for entry after entry.
  */
 public final class SegmentEntry {
@@ -17,18 +17,19 @@ public final class SegmentEntry {
     private int rowStart;
     private int rowEnd;
     private int headerSizeBytes;
+    private long messageIdHash;
     private int fieldsStart;
     private int end;
 
     /** {@code header} is null unless the verb delivers a new email. */
-    static void encode(long position, byte[] row, byte @Nullable [] header, Encoder out) {
+    static void encode(long position, byte[] row, byte @Nullable [] header, long messageIdHash, Encoder out) {
         out.putVarint(position).putBytes(row);
         if (header == null || header.length == 0 || header.length > FieldSet.MAX_PACKED_HEADER_BYTES) {
             out.putVarint(0);
         } else {
             Encoder fields = new Encoder(header.length);
             FieldSet.packHeader(header, fields);
-            out.putVarint(header.length).putBytes(fields.build());
+            out.putVarint(header.length).putFixed(messageIdHash).putBytes(fields.build());
         }
     }
 
@@ -43,6 +44,7 @@ public final class SegmentEntry {
         rowEnd = rowStart + rowBytes;
         in.skip(rowBytes);
         headerSizeBytes = in.readInt();
+        messageIdHash = headerSizeBytes == 0 ? 0 : in.readFixed();
         int fieldBytes = headerSizeBytes == 0 ? 0 : in.readInt();
         fieldsStart = in.getOffset();
         end = fieldsStart + fieldBytes;
@@ -73,6 +75,11 @@ public final class SegmentEntry {
     /** Returns the size of the whole header block, or zero if the entry has none. */
     public int getHeaderSizeBytes() {
         return headerSizeBytes;
+    }
+
+    /** Returns zero if the entry has no header, or that has no Message-ID. */
+    long getMessageIdHash() {
+        return messageIdHash;
     }
 
     /** Returns a header block with at least {@code fields}, valid until the next call, or null if they are not here. */

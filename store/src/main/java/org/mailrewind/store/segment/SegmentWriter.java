@@ -51,8 +51,8 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     /** {@code header} is null unless the verb delivers a new email. */
-    public void addRow(long position, byte[] row, byte @Nullable [] header) {
-        SegmentEntry.encode(position, row, header, block);
+    public void addRow(long position, byte[] row, byte @Nullable [] header, long messageIdHash) {
+        SegmentEntry.encode(position, row, header, messageIdHash, block);
         endEntry(position);
     }
 

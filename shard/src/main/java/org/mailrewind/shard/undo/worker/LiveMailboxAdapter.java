@@ -126,6 +126,12 @@ final class LiveMailboxAdapter implements ReplaySource {
     }
 
     @Override
+    public long findMessageIdHash(EmailId id) {
+        long hash = reader == null ? 0 : reader.findMessageIdHash(id);
+        return hash != 0 ? hash : ReplaySource.super.findMessageIdHash(id);
+    }
+
+    @Override
     public List<EmailId> listLiveEmails(long messageIdHash) {
         return mailbox.getEmails().listEmailIds(messageIdHash);
     }
