@@ -17,6 +17,21 @@ an email row only while some family is kept live, and is neither kept nor guarde
 
 Both histories are in `examples/past-losses.txt`. They end without a message if `RELIANCE_ON_EDITION` is disabled.
 
+## The first fix kept spam
+
+The Message-ID alone also matches separate deliveries. If a sender reused one, the deletion or purge of a single email kept
+all the others in INBOX, although the repair discards or junks them. Neither model found that, because their deliveries
+have unique Message-IDs. `separateDeliveriesAreNoEditions` reproduces it.
+
+| Criterion | Result |
+| --- | --- |
+| One of the two is an `Append` in the replayed history. | Not built. The result would depend on where the replay starts, against invariant 8. |
+| A bit in the email row marks deliveries. | Not built. Rows of earlier releases lack it. |
+| An edition must have the other email's first `Received` field. | Chosen. The server adds that field to each delivery, and an upload's source is found by it too. An email without one still counts, so a client that strips the field loses nothing. |
+
+A user who has listed two deliveries and deleted one still keeps the other: rule 5 reinstates it in Junk. The models'
+editions have no `Received` field, so their results are unchanged.
+
 ## Cost
 
 I guessed that the standard incident has no unprotected family. Its repair also moves phishing mail to Junk, so it does.

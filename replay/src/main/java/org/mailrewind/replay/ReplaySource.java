@@ -37,6 +37,9 @@ public interface ReplaySource extends LiveMailboxView {
         return key == null ? 0 : key.messageIdHash();
     }
 
+    /** Returns a hash of each of the stored email's first {@code Received} fields, in order. */
+    long[] listReceivedHashes(EmailId id);
+
     /** Returns the emails that have a live message and the nonzero {@code messageIdHash}. */
     List<EmailId> listLiveEmails(long messageIdHash);
 

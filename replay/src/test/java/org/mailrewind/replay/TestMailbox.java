@@ -325,6 +325,11 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     }
 
     @Override
+    public long[] listReceivedHashes(EmailId id) {
+        return new long[0];
+    }
+
+    @Override
     public List<EmailId> listLiveEmails(long messageIdHash) {
         return state.listMessages().stream()
                 .map(Message::emailId)

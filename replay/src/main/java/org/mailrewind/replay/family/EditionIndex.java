@@ -4,50 +4,93 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.replay.ReplaySource;
 
 /**
- * Rule 10: finds, by Message-ID, the emails that the deletion of another edition would reinstate. It reads no row before the
- * first lookup, and none while it is empty.
+ * Rule 10: finds the emails that the deletion of another edition would reinstate. It reads no row before the first lookup, and
+ * reads a header only if two emails share a Message-ID.
  */
 final class EditionIndex {
+    private static final long NO_RECEIVED = 0;
+
+    /** The emails with one Message-ID. A sender can give it to any number of deliveries, so a lookup must not visit them all. */
+    private static final class Group {
+        final LongList unreadEmailIds = new LongArrayList(1);
+
+        /** The keys are the hash of each Received field, the complement of that of the first, or else {@link #NO_RECEIVED}. */
+        final Long2ObjectMap<LongList> emailIdsByReceived = new Long2ObjectOpenHashMap<>(0);
+
+        boolean hasOnlyEmail(long emailId) {
+            return emailIdsByReceived.isEmpty() && unreadEmailIds.size() == 1 && unreadEmailIds.getLong(0) == emailId;
+        }
+
+        void takeEditions(long emailId, ReplaySource source, LongPredicate visitor) {
+            for (long unreadId : unreadEmailIds) {
+                long[] hashes = source.listReceivedHashes(new EmailId(unreadId));
+                addKey(hashes.length == 0 ? NO_RECEIVED : ~hashes[0], unreadId);
+                Arrays.stream(hashes).forEach(hash -> addKey(hash, unreadId));
+            }
+            unreadEmailIds.clear();
+            long[] hashes = source.listReceivedHashes(new EmailId(emailId));
+            LongStream keys = hashes.length == 0
+                    ? Arrays.stream(emailIdsByReceived.keySet().toLongArray())
+                    : LongStream.concat(
+                            LongStream.of(NO_RECEIVED, hashes[0]),
+                            Arrays.stream(hashes).map(hash -> ~hash));
+            keys.forEach(key -> {
+                LongList editionIds = emailIdsByReceived.get(key);
+                if (editionIds != null && editionIds.removeIf(visitor) && editionIds.isEmpty()) {
+                    emailIdsByReceived.remove(key);
+                }
+            });
+        }
+
+        private void addKey(long key, long emailId) {
+            emailIdsByReceived.computeIfAbsent(key, _ -> new LongArrayList(1)).add(emailId);
+        }
+    }
+
     private final LongList unreadEmailIds = new LongArrayList(0);
-    private final Long2ObjectMap<LongList> emailIdsByHash = new Long2ObjectOpenHashMap<>(0);
+    private final Long2ObjectMap<Group> groupsByHash = new Long2ObjectOpenHashMap<>(0);
 
     void addEmail(long emailId) {
         unreadEmailIds.add(emailId);
     }
 
     boolean isEmpty() {
-        return unreadEmailIds.isEmpty() && emailIdsByHash.isEmpty();
+        return unreadEmailIds.isEmpty() && groupsByHash.isEmpty();
     }
 
-    /** Visits the emails with the Message-ID of {@code emailId}, and removes those for which {@code visitor} returns true. */
+    /** Visits the editions of {@code emailId}, possibly several times, and removes those for which {@code visitor} returns true. */
     void takeEditions(long emailId, ReplaySource source, LongPredicate visitor) {
-        indexUnreadEmails(source);
-        long hash = source.findMessageIdHash(new EmailId(emailId));
-        LongList editionIds = emailIdsByHash.get(hash);
-        if (editionIds != null && editionIds.removeIf(visitor) && editionIds.isEmpty()) {
-            emailIdsByHash.remove(hash);
+        Group group = findGroup(emailId, source);
+        if (group != null) {
+            group.takeEditions(emailId, source, visitor);
         }
     }
 
-    /** Returns whether another email here has the Message-ID of {@code emailId}. */
-    boolean hasOtherEdition(long emailId, ReplaySource source) {
-        indexUnreadEmails(source);
-        LongList editionIds = emailIdsByHash.get(source.findMessageIdHash(new EmailId(emailId)));
-        return editionIds != null && (editionIds.size() > 1 || editionIds.getLong(0) != emailId);
+    /** Returns false if no other email here has the Message-ID of {@code emailId}. */
+    boolean mayHaveEdition(long emailId, ReplaySource source) {
+        return findGroup(emailId, source) != null;
     }
 
-    private void indexUnreadEmails(ReplaySource source) {
-        for (long unreadId : unreadEmailIds) {
-            long hash = source.findMessageIdHash(new EmailId(unreadId));
+    private @Nullable Group findGroup(long emailId, ReplaySource source) {
+        for (int index = 0; index < unreadEmailIds.size(); index++) {
+            long hash = source.findMessageIdHash(new EmailId(unreadEmailIds.getLong(index)));
             if (hash != 0) {
-                emailIdsByHash.computeIfAbsent(hash, _ -> new LongArrayList(1)).add(unreadId);
+                groupsByHash
+                        .computeIfAbsent(hash, _ -> new Group())
+                        .unreadEmailIds
+                        .add(unreadEmailIds.getLong(index));
             }
         }
         unreadEmailIds.clear();
+        Group group = groupsByHash.get(source.findMessageIdHash(new EmailId(emailId)));
+        return group == null || group.hasOnlyEmail(emailId) ? null : group;
     }
 }

@@ -90,7 +90,7 @@ final class FamilyTable {
         listUnnamedFamilies(outline).forEach(this::getPart);
         if (!editions.isEmpty()
                 && outline.isDeletion()
-                && outline.testAnyKeptEmail(emailId -> editions.hasOtherEdition(emailId, source))) {
+                && outline.testAnyKeptEmail(emailId -> editions.mayHaveEdition(emailId, source))) {
             addEditionParts(outline, source);
         }
         if (parts.isEmpty()) {
@@ -141,7 +141,7 @@ final class FamilyTable {
         };
     }
 
-    /** Rule 10: gives the deletion to the other families with the Message-ID of a kept message that it names. */
+    /** Rule 10: gives the deletion to the editions of each kept message that it names. */
     private void addEditionParts(RecordOutline deletion, ReplaySource source) {
         LongSet namedIds = new LongOpenHashSet();
         deletion.parseRecord().getVerb().getMessagesList().forEach(named -> namedIds.add(named.getMessageId()));

@@ -16,6 +16,7 @@ import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -107,6 +108,36 @@ class ReplayShortcutsTest extends ShardFixture {
                 .extracting(change -> change.getEmailId())
                 .containsExactly(2L);
         assertThat(replay("discard;", 0, true)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "by a, by b, 1",
+        "by a, 'by  a', 0",
+        "'by c\r\nReceived: by a', by a, 0",
+        "by a, 'by c\r\nReceived: by a', 0",
+        "'by a\r\nReceived: by c', 'by b\r\nReceived: by c', 1",
+        "by a, , 0",
+        ", by a, 0"
+    })
+    void separateDeliveriesAreNoEditions(String keptReceived, String deletedReceived, int changeCount)
+            throws IOException {
+        for (String folder : List.of("INBOX", "Work")) {
+            String received = folder.equals("INBOX") ? keptReceived : deletedReceived;
+            MailboxRequest.Builder request = Requests.deliver(folder);
+            request.getDeliverBuilder()
+                    .getContentBuilder()
+                    .setData(ByteString.copyFromUtf8((received == null ? "" : "Received: " + received + "\r\n")
+                            + "Message-ID: <a@example.org>\r\n\r\n" + folder));
+            shard.apply(TestShard.prepare(request, folder));
+        }
+        shard.write(Requests.deleteFolder("Work"));
+        shard.updateSegments(Long.MAX_VALUE);
+
+        for (boolean usesShortcuts : List.of(false, true)) {
+            assertThat(replay("discard;", 0, usesShortcuts).diff().getChangesList())
+                    .hasSize(changeCount);
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
@@ -21,6 +22,9 @@ import org.mailrewind.store.StoredMailbox;
 final class LiveMailboxAdapter implements ReplaySource {
     /** The work of reading one row, in bytes of history. */
     private static final int ROW_WORK_BYTES = 450;
+
+    /** Far more than an uploading client adds. It bounds the memory per email. */
+    private static final int MAX_RECEIVED_FIELD_COUNT = 8;
 
     private final StoredMailbox mailbox;
     private final boolean usesSegments;
@@ -129,6 +133,18 @@ final class LiveMailboxAdapter implements ReplaySource {
     public long findMessageIdHash(EmailId id) {
         long hash = reader == null ? 0 : reader.findMessageIdHash(id);
         return hash != 0 ? hash : ReplaySource.super.findMessageIdHash(id);
+    }
+
+    @Override
+    public long[] listReceivedHashes(EmailId id) {
+        byte[] header = mailbox.getEmails().readHeader(id);
+        workListener.accept(ROW_WORK_BYTES + header.length);
+        // An uploading client may fold a field differently.
+        return HeaderBlock.of(header)
+                .streamFields("Received")
+                .limit(MAX_RECEIVED_FIELD_COUNT)
+                .mapToLong(field -> StoredEmail.hashMessageId(field.getValue().replaceAll("\\s", "")))
+                .toArray();
     }
 
     @Override
