@@ -257,7 +257,7 @@ paths:
   /api/v1/mailboxes/{address}/active-script:
     put:
       summary: Choose the one active script
-      requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string, description: Empty for none}}}}}}
+      requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string, description: Empty for none}, import: {type: boolean, default: false, description: "The choice is another server's. It gets 409 if `has_local_choice` is true."}}}}}}
       responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
   /api/v1/aliases/{alias}:
     put:
@@ -607,6 +607,7 @@ components:
     Scripts:
       properties:
         scripts: {type: array, items: {properties: {name: {type: string}, size_bytes: {type: integer}, active: {type: boolean}}}}
+        has_local_choice: {type: boolean, description: "A request other than an import has activated, deactivated or changed the active script"}
     Point:
       type: string
       description: An RFC 3339 time, a duration ago (`6h`, `1h30m`), `snapshot:NAME` or `filter:VERSION`

@@ -50,6 +50,7 @@ public enum OperationType {
                     CONFIRM_SEEN,
                     PUT_SCRIPT,
                     ACTIVATE_SCRIPT,
+                    ACTIVATE_IMPORTED_SCRIPT,
                     DELETE_SCRIPT,
                     RENAME_SCRIPT,
                     UPDATE_OUTBOX,

@@ -54,7 +54,12 @@ public final class ScriptSets {
                         .build()
                 : findScript(set, name);
         if (script == null) {
-            return name.isEmpty() ? set.toBuilder().clearActiveName().build() : set;
+            return name.isEmpty()
+                    ? set.toBuilder()
+                            .clearActiveName()
+                            .setHasLocalChoice(set.getHasLocalChoice() || !change.getIsImport())
+                            .build()
+                    : set;
         }
         Map<String, ScriptEntry> scriptsByName = new TreeMap<>();
         set.getScriptsList().forEach(entry -> scriptsByName.put(entry.getName(), entry));
@@ -67,6 +72,7 @@ public final class ScriptSets {
         return ScriptSet.newBuilder()
                 .addAllScripts(scriptsByName.values())
                 .setActiveName(isActive ? newName : set.getActiveName())
+                .setHasLocalChoice(set.getHasLocalChoice() || (isActive && !change.getIsImport()))
                 .build();
     }
 

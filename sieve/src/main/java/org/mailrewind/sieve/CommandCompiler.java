@@ -151,7 +151,8 @@ final class CommandCompiler {
         }
         Set<String> tags = new HashSet<>();
         Function<Evaluation, FlagSet> flags = Evaluation::getFlags;
-        while (reader.peek().kind() == Kind.TAG) {
+        while (reader.peek().kind() == Kind.TAG
+                && (isKeep || !reader.peek().text().equals(FolderNamespace.TAG))) {
             Token tag = reader.read(Kind.TAG, "a tag");
             if (!tags.add(tag.text())) {
                 throw tag.createError(tag.describe() + " is given twice");
@@ -171,10 +172,11 @@ final class CommandCompiler {
     }
 
     private Function<Evaluation, String> readFolder() throws SieveSyntaxException {
+        FolderNamespace namespace = FolderNamespace.readTag(reader);
         Token folder = reader.peek();
         return reader.readArgument("a folder name in quotes", name -> {
             try {
-                return FolderNames.validate(name);
+                return FolderNames.validate(namespace.translateName(name));
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException("invalid folder " + folder.describe() + ": " + e.getMessage(), e);
             }

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.sieve.MatchOptions.MatchType;
 import org.mailrewind.sieve.Token.Kind;
@@ -107,9 +106,10 @@ final class TestCompiler {
     private Condition compileMailboxExists(Token name) throws SieveSyntaxException {
         reader.checkExtension(name, "mailbox");
         plan.markReadsFolders();
+        FolderNamespace namespace = FolderNamespace.readTag(reader);
         Function<Evaluation, List<String>> folders = reader.bindParser(
                 reader.readStringList("a folder name in quotes"),
-                names -> names.stream().map(FolderNames::normalize).toList());
+                names -> names.stream().map(namespace::translateName).toList());
         return evaluation -> folders.apply(evaluation).stream()
                 .allMatch(evaluation.getInput().folderExists());
     }

@@ -32,13 +32,14 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
                         address, MailboxRequest.newBuilder().setListScripts(true))
                 .getScripts();
         return Json.createObject(
-                "scripts",
-                Json.toArray(
-                        scripts.getScriptsList(),
-                        script -> Json.createObject()
-                                .put("name", script.getName())
-                                .put("size_bytes", script.getSizeBytes())
-                                .put("active", script.getName().equals(scripts.getActiveName()))));
+                        "scripts",
+                        Json.toArray(
+                                scripts.getScriptsList(),
+                                script -> Json.createObject()
+                                        .put("name", script.getName())
+                                        .put("size_bytes", script.getSizeBytes())
+                                        .put("active", script.getName().equals(scripts.getActiveName()))))
+                .put("has_local_choice", scripts.getHasLocalChoice());
     }
 
     private JsonNode getScript(Request request) {
@@ -76,12 +77,15 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private JsonNode activateScript(Request request) throws InterruptedException {
-        String name = request.readFields("name").getText("name");
+        Fields fields = request.readFields("name", "import");
+        String name = fields.getText("name");
         return changeScripts(
                 request,
                 "sieve activate",
                 name.isEmpty() ? "none" : name,
-                MailboxRequest.newBuilder().setActivateScript(name));
+                fields.getBoolean("import", false)
+                        ? MailboxRequest.newBuilder().setActivateImportedScript(name)
+                        : MailboxRequest.newBuilder().setActivateScript(name));
     }
 
     private JsonNode changeScripts(Request request, String action, String detail, MailboxRequest.Builder change)

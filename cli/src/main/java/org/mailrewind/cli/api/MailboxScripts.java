@@ -37,10 +37,15 @@ public record MailboxScripts(AdminClient client, String address) {
 
     /** An empty {@code name} deactivates the active script. */
     public JsonNode activateScript(String name) throws IOException, InterruptedException {
+        return activateScript(name, false);
+    }
+
+    /** With {@code isImport}, it fails if the active script was chosen on this server. */
+    public JsonNode activateScript(String name, boolean isImport) throws IOException, InterruptedException {
         return client.send(
                 "PUT",
                 Resource.of("mailboxes", address, "active-script"),
-                Json.createObject().put("name", name));
+                Json.createObject().put("name", name).put("import", isImport));
     }
 
     public JsonNode deleteScript(String name) throws IOException, InterruptedException {

@@ -49,6 +49,13 @@ record MaildirTree(Path root, Path top, List<Path> directories, List<Path> broke
                 root, directory, toAbsolute.apply(tree.directories()), toAbsolute.apply(tree.brokenLinks()));
     }
 
+    /** Also true of a tree that has no folder but INBOX. */
+    boolean hasMaildirPlusPlusLayout() {
+        return directories.stream()
+                .allMatch(directory ->
+                        directory.equals(root) || getFileName(directory).startsWith("."));
+    }
+
     boolean isWholeMailbox() {
         return top.equals(root);
     }

@@ -6,79 +6,138 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.MailboxScripts;
+import org.mailrewind.sieve.FolderNamespace;
+import org.mailrewind.sieve.FolderReferences;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
 
-/** Copies Dovecot's Sieve scripts into a mailbox. It never replaces a script there, or deactivates one. */
+/**
+ * Copies Dovecot's Sieve scripts into a mailbox, and translates their folder names. It never replaces a script there. The active
+ * script follows the source until someone chooses or edits it on this server.
+ */
 public final class ScriptImporter {
     /** {@code errors} has the cause and the effect for each file that was not imported. */
     public record Result(int importedCount, NavigableMap<Path, String> errors) {}
 
-    private ScriptImporter() {}
+    private final SettingFiles files;
+    private final MailboxScripts scripts;
+    private final NavigableMap<Path, String> errors;
+    private final Map<Path, String> names = new HashMap<>();
+    private final Set<Path> importedFiles = new HashSet<>();
 
-    public static Result importScripts(SettingFiles files, MailboxScripts scripts) throws InterruptedException {
-        NavigableMap<Path, String> errors = new TreeMap<>(files.getOmittedFiles());
-        long activeCount = files.getScripts().values().stream()
-                .filter(isActive -> isActive)
-                .count();
-        int importedCount = 0;
+    private ScriptImporter(SettingFiles files, MailboxScripts scripts) {
+        this.files = files;
+        this.scripts = scripts;
+        errors = new TreeMap<>(files.getOmittedFiles());
+    }
+
+    public static Result importScripts(SettingFiles files, MailboxScripts scripts)
+            throws IOException, InterruptedException {
+        ScriptImporter importer = new ScriptImporter(files, scripts);
+        if (files.getStart() != null && !files.getScripts().isEmpty()) {
+            importer.importFiles(MaildirTree.find(files.getStart()));
+        }
+        return new Result(importer.importedFiles.size(), importer.errors);
+    }
+
+    private void importFiles(MaildirTree tree) throws IOException, InterruptedException {
+        Map<Path, FolderReferences> parsedScripts = new HashMap<>();
+        for (Path file : files.getScripts().keySet()) {
+            try {
+                names.put(file, ScriptExporter.readScriptName(file));
+                parsedScripts.put(
+                        file, new FolderReferences(Files.readString(file).replaceFirst("^\uFEFF", "")));
+            } catch (IOException | SieveSyntaxException e) {
+                addError(file, e);
+            }
+        }
+        FolderNamespace namespace = Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE))
+                ? FolderNamespace.SLASH
+                : ScriptNamespaces.inferNamespace(List.copyOf(parsedScripts.values()), tree);
+        List<Path> activeFiles = files.getScripts().keySet().stream()
+                .filter(files.getScripts()::get)
+                .toList();
         // The active script comes last, since it may include the others.
-        for (Map.Entry<Path, Boolean> script : files.getScripts().entrySet().stream()
-                .sorted(Map.Entry.comparingByValue())
+        for (Path file : parsedScripts.keySet().stream()
+                .sorted()
+                .sorted(Comparator.comparing(activeFiles::contains))
                 .toList()) {
             try {
-                if (script.getValue() && activeCount > 1) {
-                    throw new IOException("the source has " + activeCount + " active scripts");
+                String source = Objects.requireNonNull(parsedScripts.get(file)).translateSource(namespace);
+                if (activeFiles.contains(file)) {
+                    checkActiveScript(source, activeFiles.size());
                 }
-                if (script.getValue()
-                        && errors.keySet().stream().anyMatch(files.getScripts()::containsKey)
-                        && hasIncludes(script.getKey())) {
-                    // Without the rules of an optional include, the remaining ones could discard mail.
-                    throw new IOException("it may include a script that was not imported");
-                }
-                importedCount += importScript(script.getKey(), script.getValue(), scripts) ? 1 : 0;
-            } catch (IOException e) {
-                String cause = switch (e) {
-                    case CharacterCodingException _ -> "it is not UTF-8 text";
-                    case AccessDeniedException _ -> "it is not readable";
-                    default -> e.getMessage();
-                };
-                errors.put(script.getKey(), SettingFiles.SCRIPT_EFFECT + ": " + cause);
+                storeScript(file, source);
+            } catch (IOException | SieveSyntaxException e) {
+                addError(file, e);
             }
         }
-        return new Result(importedCount, errors);
-    }
-
-    private static boolean hasIncludes(Path file) throws IOException {
-        try {
-            return !UserScript.compile(Files.readString(file))
-                    .getIncludedNames()
-                    .isEmpty();
-        } catch (SieveSyntaxException e) {
-            throw new IOException(e.getMessage(), e);
+        if (activeFiles.size() == 1 || (activeFiles.isEmpty() && !files.hasBrokenLink())) {
+            updateActiveScript(activeFiles.isEmpty() ? null : activeFiles.getFirst());
         }
     }
 
-    /** Returns false if the mailbox has the script already. */
-    private static boolean importScript(Path file, boolean isActive, MailboxScripts scripts)
-            throws IOException, InterruptedException {
-        String name = ScriptExporter.readScriptName(file);
-        String source = Files.readString(file).replaceFirst("^\uFEFF", "");
+    private void checkActiveScript(String source, int activeCount) throws IOException, SieveSyntaxException {
+        if (activeCount > 1) {
+            throw new IOException("the source has " + activeCount + " active scripts");
+        }
+        if (errors.keySet().stream().anyMatch(files.getScripts()::containsKey)
+                && !UserScript.compile(source).getIncludedNames().isEmpty()) {
+            // Without the rules of an optional include, the remaining ones could discard mail.
+            throw new IOException("it may include a script that was not imported");
+        }
+    }
+
+    private void storeScript(Path file, String source) throws IOException, InterruptedException {
+        String name = getName(file);
+        if (!scripts.listScripts().findValuesAsText("name").contains(name)) {
+            scripts.putScript(name, source, false);
+            importedFiles.add(file);
+        } else if (!scripts.getScript(name).path("source").asText().equals(source)) {
+            throw new IOException("the mailbox has a different script named " + name);
+        }
+    }
+
+    /** {@code activeFile} is null if the source runs no script. */
+    private void updateActiveScript(@Nullable Path activeFile) throws IOException, InterruptedException {
         JsonNode listing = scripts.listScripts();
-        if (listing.findValuesAsText("name").contains(name)) {
-            if (!scripts.getScript(name).path("source").asText().equals(source)) {
-                throw new IOException("the mailbox has a different script named " + name);
-            }
-            return false;
+        String currentName = MailboxScripts.findActiveName(listing).orElse("");
+        if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
+            return;
         }
-        if (isActive && MailboxScripts.findActiveName(listing).isPresent()) {
-            throw new IOException("the mailbox has another active script");
+        boolean isUsable = activeFile != null && !errors.containsKey(activeFile);
+        boolean hasLocalChoice = listing.path("has_local_choice").asBoolean();
+        // An active script that the source lacks may come from the import of another account.
+        if (!hasLocalChoice && (currentName.isEmpty() ? isUsable : names.containsValue(currentName))) {
+            scripts.activateScript(activeFile != null && isUsable ? getName(activeFile) : "", true);
+        } else if (activeFile != null && isUsable && (!hasLocalChoice || importedFiles.contains(activeFile))) {
+            errors.put(
+                    activeFile,
+                    "the source's active script is stored but inactive, because the mailbox has another choice; use `sieve activate`");
         }
-        scripts.putScript(name, source, isActive);
-        return true;
+    }
+
+    private String getName(Path file) {
+        return names.getOrDefault(file, "");
+    }
+
+    private void addError(Path file, Exception error) {
+        String cause = switch (error) {
+            case CharacterCodingException _ -> "it is not UTF-8 text";
+            case AccessDeniedException _ -> "it is not readable";
+            default -> error.getMessage();
+        };
+        errors.put(file, SettingFiles.SCRIPT_EFFECT + ": " + cause);
     }
 }

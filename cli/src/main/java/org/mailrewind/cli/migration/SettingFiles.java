@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 
 /** The filter scripts and access control lists of a Maildir's owner. */
@@ -32,6 +33,20 @@ public final class SettingFiles {
     private final NavigableMap<Path, Boolean> scripts = new TreeMap<>();
     private final NavigableMap<Path, String> omittedFiles = new TreeMap<>();
 
+    private boolean hasBrokenLink;
+    private @Nullable Path start;
+
+    /** Returns the directory that was searched, or null. */
+    @Nullable
+    Path getStart() {
+        return start;
+    }
+
+    /** If true, the source's active script may be unknown. */
+    boolean hasBrokenLink() {
+        return hasBrokenLink;
+    }
+
     /** Returns whether each Sieve script is the active one, by its real path. */
     NavigableMap<Path, Boolean> getScripts() {
         return scripts;
@@ -44,6 +59,7 @@ public final class SettingFiles {
 
     /** Searches the tree at {@code start} and, if that is the Maildir of a home directory, the usual files beside it. */
     public void addFiles(Path start) throws IOException {
+        this.start = start;
         addTree(start);
         Path directory = start.toAbsolutePath().normalize();
         if (MaildirTree.hasConventionalName(directory)) {
@@ -91,6 +107,7 @@ public final class SettingFiles {
                 scripts.merge(
                         file.toRealPath(), name.equals(ACTIVE_SCRIPT_FILE) || isActiveLink(file), Boolean::logicalOr);
             } else if (Files.isSymbolicLink(file)) {
+                hasBrokenLink = true;
                 omittedFiles.put(
                         file, "the link to the active script is broken, so none was activated; use `sieve activate`");
             }

@@ -224,7 +224,7 @@ final class CommandApplier {
             case DELETE_FOLDER -> new FolderCommands(log).delete(request.getDeleteFolder());
             case SUBSCRIBE -> new FolderCommands(log).subscribe(request.getSubscribe());
             case CLAIM_RECENT -> new FolderCommands(log).claimRecent(request.getClaimRecent());
-            case PUT_SCRIPT, ACTIVATE_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT ->
+            case PUT_SCRIPT, ACTIVATE_SCRIPT, ACTIVATE_IMPORTED_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT ->
                 new ScriptCommands(log).applyRequest(request);
             case REHASH_PASSWORD -> rehashPassword(mailbox.getId(), request);
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");

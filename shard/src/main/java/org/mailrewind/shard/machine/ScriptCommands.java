@@ -44,6 +44,7 @@ public final class ScriptCommands {
         ChangeScript.Builder change = switch (request.getOperationCase()) {
             case PUT_SCRIPT -> preparePut(request.getPutScript());
             case ACTIVATE_SCRIPT -> prepareActivation(request.getActivateScript());
+            case ACTIVATE_IMPORTED_SCRIPT -> prepareImportedActivation(request.getActivateImportedScript());
             case DELETE_SCRIPT -> prepareDeletion(request.getDeleteScript());
             case RENAME_SCRIPT -> prepareRename(request.getRenameScript());
             default -> throw new IllegalArgumentException(request.getOperationCase() + " changes no script");
@@ -86,6 +87,14 @@ public final class ScriptCommands {
             requireScript(scripts, name);
         }
         return ChangeScript.newBuilder().setName(name).setActivate(true);
+    }
+
+    private ChangeScript.Builder prepareImportedActivation(String name) {
+        if (scripts.getHasLocalChoice()) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED, "the active script was chosen on this server");
+        }
+        return prepareActivation(name).setIsImport(true);
     }
 
     private ChangeScript.Builder prepareDeletion(String name) {

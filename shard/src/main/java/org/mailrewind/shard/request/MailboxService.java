@@ -92,7 +92,8 @@ public final class MailboxService {
             case COMPLETE_DELIVERY, DISCARD_COPY -> write(id, request, Priority.ESSENTIAL);
             case COPY, PUBLISH_COPY, MOVE, CREATE_FOLDER, RENAME_FOLDER, SUBSCRIBE, REHASH_PASSWORD ->
                 write(id, request, Priority.WRITE);
-            case PUT_SCRIPT, ACTIVATE_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT -> write(id, request, Priority.WRITE);
+            case PUT_SCRIPT, ACTIVATE_SCRIPT, ACTIVATE_IMPORTED_SCRIPT, DELETE_SCRIPT, RENAME_SCRIPT ->
+                write(id, request, Priority.WRITE);
             // A cutover may hold a claim back, but not the relay's answer.
             case UPDATE_OUTBOX ->
                 write(

@@ -200,6 +200,59 @@ class ManageSieveIT {
     }
 
     @Test
+    void repeatedImportFollowsDovecotsActiveScriptUntilTheUserChooses() throws Exception {
+        Files.createDirectories(directory.resolve("Maildir/cur"));
+        Path scripts = Files.createDirectory(directory.resolve("sieve"));
+        Files.writeString(scripts.resolve("a.sieve"), "discard;");
+        Files.writeString(scripts.resolve("b.sieve"), "keep;");
+
+        assertThat(importWithActiveScript("")).isEmpty();
+        assertThat(importWithActiveScript("a")).isEqualTo("a");
+        assertThat(importWithActiveScript("b")).isEqualTo("b");
+        assertThat(importWithActiveScript("")).isEmpty();
+        assertThat(importWithActiveScript("a")).isEqualTo("a");
+        Files.writeString(scripts.resolve("refused.sieve"), "require \"editheader\";");
+        assertThat(importWithActiveScript("refused")).isEmpty();
+
+        CLUSTER.run("sieve", "activate", user, "b");
+        assertThat(importWithActiveScript("a")).isEqualTo("b");
+        assertThat(importWithActiveScript("")).isEqualTo("b");
+        CLUSTER.run("sieve", "deactivate", user);
+        assertThat(importWithActiveScript("a")).isEmpty();
+    }
+
+    @Test
+    void importTranslatesDottedFolderNames() throws Exception {
+        Files.createDirectories(directory.resolve("Maildir/cur"));
+        Files.createDirectories(directory.resolve("Maildir/.Lists.dev/cur"));
+        Files.writeString(directory.resolve(".dovecot.sieve"), "require \"fileinto\"; fileinto \"Lists.dev\";");
+
+        CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+        CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+
+        assertThat(CLUSTER.run("mailbox", "show", user).findValuesAsText("name"))
+                .contains("Lists/dev");
+        assertThat(CLUSTER.run("sieve", "get", user).get("source").asText()).endsWith("fileinto \"Lists/dev\";");
+    }
+
+    /** Returns the name of the mailbox's active script afterwards. The empty name stands for none. */
+    private String importWithActiveScript(String name) throws Exception {
+        Path link = directory.resolve(".dovecot.sieve");
+        Files.deleteIfExists(link);
+        if (!name.isEmpty()) {
+            Files.createSymbolicLink(link, Path.of("sieve", name + ".sieve"));
+        }
+        CLUSTER.execute("mailbox", "import", user, "--maildir", directory + "/Maildir");
+        return CLUSTER.run("sieve", "list", user)
+                .get("scripts")
+                .valueStream()
+                .filter(script -> script.get("active").asBoolean())
+                .map(script -> script.get("name").asText())
+                .findFirst()
+                .orElse("");
+    }
+
+    @Test
     void getPrintsTheScriptWithItsLineBreaksAndTabs() throws Exception {
         String source = "# Rules\nif true {\n\tkeep;\n}\n";
         CLUSTER.run("sieve", "put", user, CLUSTER.writeFile(source), "--name", "a", "--activate");
