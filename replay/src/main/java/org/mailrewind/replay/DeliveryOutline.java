@@ -17,6 +17,8 @@ public final class DeliveryOutline {
             new DecodingCache<>(bytes -> FieldScanner.parseMessage(UserFilterRun.parser(), bytes, 0, bytes.length));
 
     private final FieldScanner in;
+    private final RecordOutline record;
+    private boolean hasBytes;
     private int start;
     private int end;
     private int envelopeStart;
@@ -33,11 +35,24 @@ public final class DeliveryOutline {
     private @Nullable UserFilterRun userFilter;
     private Verdict verdict = Verdict.getDefaultInstance();
 
-    DeliveryOutline(FieldScanner in) {
+    DeliveryOutline(FieldScanner in, RecordOutline record) {
         this.in = in;
+        this.record = record;
+    }
+
+    DeliveryOutline read(SummarizedRecord summarized) {
+        RecordSummary summary = summarized.getSummary();
+        read(summarized.getPosition(), 0, summary.lastUndo(), 0, 0);
+        hasBytes = false;
+        sizeBytes = summarized.getSizeBytes();
+        filterVersion = summary.filterVersion();
+        folderCount = summary.folderCount();
+        verdict = summary.verdict();
+        return this;
     }
 
     DeliveryOutline read(long recordPosition, long recordTimeMs, long recordLastUndo, int actionStart, int actionEnd) {
+        hasBytes = true;
         position = recordPosition;
         timeMs = recordTimeMs;
         lastUndo = recordLastUndo;
@@ -74,11 +89,19 @@ public final class DeliveryOutline {
         return this;
     }
 
+    private void loadBytes() {
+        if (!hasBytes) {
+            record.loadDelivery();
+        }
+    }
+
     public Deliver parseDeliver() {
+        loadBytes();
         return FieldScanner.parseMessage(Deliver.parser(), in.bytes, start, end);
     }
 
     public Envelope parseEnvelope() {
+        loadBytes();
         return FieldScanner.parseMessage(Envelope.parser(), in.bytes, envelopeStart, envelopeEnd);
     }
 
@@ -87,6 +110,7 @@ public final class DeliveryOutline {
     }
 
     public long getTimeMs() {
+        loadBytes();
         return timeMs;
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -44,7 +45,7 @@ public final class RecordOutline {
     private static final int ACTION_FOLDER_FIELD_NUMBER = Move.DESTINATION_FIELD_NUMBER;
 
     private final FieldScanner in = new FieldScanner();
-    private final DeliveryOutline delivery = new DeliveryOutline(in);
+    private final DeliveryOutline delivery = new DeliveryOutline(in, this);
     private int recordStart;
     private int recordEnd;
 
@@ -54,7 +55,7 @@ public final class RecordOutline {
     private int clientAddressStart;
     private int clientAddressEnd;
 
-    private int actionNumber;
+    private Verb.ActionCase action = Verb.ActionCase.ACTION_NOT_SET;
     private int actionTagStart;
     private int actionStart;
     private int actionEnd;
@@ -65,6 +66,9 @@ public final class RecordOutline {
     private int[] imageBounds = new int[16];
 
     private int messageCount;
+
+    /** The current record, until a method needs more than its summary. */
+    private @Nullable SummarizedRecord unread;
 
     // Computed on demand.
     private @Nullable HistoryRecord record;
@@ -81,7 +85,8 @@ public final class RecordOutline {
         clientAddressStart = 0;
         clientAddressEnd = 0;
 
-        actionNumber = 0;
+        unread = null;
+        action = Verb.ActionCase.ACTION_NOT_SET;
         hasLayoutEvents = false;
         lastUndo = 0;
         messageCount = 0;
@@ -106,8 +111,33 @@ public final class RecordOutline {
         return this;
     }
 
+    /** Moves to a record whose bytes are read only if a method needs them. It must not change until the next call. */
+    public RecordOutline read(SummarizedRecord summarized) {
+        unread = summarized;
+        position = summarized.getPosition();
+        action = summarized.getSummary().action();
+        lastUndo = summarized.getSummary().lastUndo();
+        messageCount = summarized.getImageCount();
+        operationId = 0;
+        hasLayoutEvents = false;
+        return this;
+    }
+
+    private void loadBytes() {
+        if (unread != null) {
+            unread.readRecord(this);
+        }
+    }
+
+    /** Completes a {@link #readDelivery} that had only the summary. */
+    void loadDelivery() {
+        loadBytes();
+        readDelivery();
+    }
+
     /** Parses the whole record, at most once. */
     public HistoryRecord parseRecord() {
+        loadBytes();
         if (record == null) {
             record = FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
         }
@@ -116,6 +146,7 @@ public final class RecordOutline {
 
     /** Returns {@link LiveImages#list} of the record. */
     public List<MessageImages> parseImages() {
+        loadBytes();
         if (images == null) {
             images = LiveImages.list(parseRecord());
         }
@@ -124,7 +155,9 @@ public final class RecordOutline {
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
     public DeliveryOutline readDelivery() {
-        return delivery.read(position, timeMs, lastUndo, actionStart, actionEnd);
+        return unread != null
+                ? delivery.read(unread)
+                : delivery.read(position, timeMs, lastUndo, actionStart, actionEnd);
     }
 
     public long getPosition() {
@@ -135,13 +168,17 @@ public final class RecordOutline {
         return operationId;
     }
 
+    long getLastUndo() {
+        return lastUndo;
+    }
+
     ByteString getClientAddress() {
+        loadBytes();
         return ByteString.copyFrom(in.bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
     }
 
     public Verb.ActionCase getAction() {
-        Verb.ActionCase action = Verb.ActionCase.forNumber(actionNumber);
-        return action == null ? Verb.ActionCase.ACTION_NOT_SET : action;
+        return action;
     }
 
     public boolean hasLayoutEvents() {
@@ -155,6 +192,7 @@ public final class RecordOutline {
 
     /** Returns the destination of an Append, Copy or Move, or the folder that a folder verb or a ConfirmSeen acts on. */
     public String readActionFolder() {
+        loadBytes();
         for (in.offset = actionStart; in.offset < actionEnd; ) {
             if (in.readField(actionEnd) == ACTION_FOLDER_FIELD_NUMBER) {
                 return FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
@@ -165,7 +203,7 @@ public final class RecordOutline {
 
     /** Returns whether the guard in one of the images, other than a Cutover's, has a family id. */
     public boolean hasFamilyId() {
-        for (int index = 0; index < messageCount && followsCutover(); index++) {
+        for (int index = 0; index < messageCount && followsCutover() && unread == null; index++) {
             int end = imageBounds[2 * index + 1];
             for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
                 if (isImageField(in.readField(end)) && readImageFamilyId() != 0) {
@@ -178,12 +216,14 @@ public final class RecordOutline {
 
     /** Visits the email of each image and of a delivery, possibly several times. {@code visitor} must not use this outline. */
     public void visitEmailIds(LongConsumer visitor) {
-        if (actionNumber == Verb.DELIVER_FIELD_NUMBER) {
+        if (action == Verb.ActionCase.DELIVER && unread != null) {
+            visitor.accept(position);
+        } else if (action == Verb.ActionCase.DELIVER) {
             long emailId = messageCount > 0
                     ? getEmailId(0)
                     : findNumber(actionStart, actionEnd, Deliver.REPEAT_OF_FIELD_NUMBER);
             visitor.accept(emailId == 0 ? position : emailId);
-        } else if (actionNumber == Verb.CUTOVER_FIELD_NUMBER) {
+        } else if (action == Verb.ActionCase.CUTOVER) {
             parseImages().forEach(image -> visitor.accept(image.getEmailId()));
         } else {
             for (int index = 0; index < messageCount; index++) {
@@ -194,13 +234,16 @@ public final class RecordOutline {
 
     /** Returns {@link Verbs#isDeletion} of the record's verb. */
     public boolean isDeletion() {
+        if (unread != null) {
+            return unread.getSummary().isDeletion();
+        }
         return switch (getAction()) {
             case DELIVER, FETCH, CUTOVER, ACTION_NOT_SET -> false;
             default -> IS_DELETION.decodeRange(in.bytes, actionTagStart, actionEnd);
         };
     }
 
-    /** Returns whether {@code predicate}, which must not use this outline, holds for the email of a kept before image. */
+    /** Returns whether {@code predicate}, which must not use this outline, holds for the email of a kept message of this deletion. */
     public boolean testAnyKeptEmail(LongPredicate predicate) {
         for (int index = 0; index < messageCount; index++) {
             if (wasKept(index) && predicate.test(getEmailId(index))) {
@@ -210,7 +253,16 @@ public final class RecordOutline {
         return false;
     }
 
-    private boolean wasKept(int index) {
+    /** Returns the number of images of a verb other than Deliver and Cutover. */
+    public int getImageCount() {
+        return messageCount;
+    }
+
+    /** Returns whether an image's message was kept before the verb, which must be a deletion. */
+    public boolean wasKept(int index) {
+        if (unread != null) {
+            return unread.deletesKeptMessage(index);
+        }
         int end = imageBounds[2 * index + 1];
         for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
             if (in.readField(end) == MessageImages.BEFORE_FIELD_NUMBER) {
@@ -220,12 +272,15 @@ public final class RecordOutline {
         return false;
     }
 
-    private long getEmailId(int index) {
-        return findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
+    public long getEmailId(int index) {
+        return unread != null
+                ? unread.getEmailId(index)
+                : findNumber(imageBounds[2 * index], imageBounds[2 * index + 1], MessageImages.EMAIL_ID_FIELD_NUMBER);
     }
 
     /** Returns whether the folder of each before and after image satisfies {@code predicate}. */
     public boolean testAllFolders(Predicate<String> predicate) {
+        loadBytes();
         for (int index = 0; index < messageCount; index++) {
             int end = imageBounds[2 * index + 1];
             for (in.offset = imageBounds[2 * index]; in.offset < end; ) {
@@ -268,7 +323,8 @@ public final class RecordOutline {
             int tagStart = in.offset;
             int fieldNumber = in.readField(verbEnd);
             if (fieldNumber != Verb.MESSAGES_FIELD_NUMBER) {
-                actionNumber = fieldNumber;
+                action = Objects.requireNonNullElse(
+                        Verb.ActionCase.forNumber(fieldNumber), Verb.ActionCase.ACTION_NOT_SET);
                 actionTagStart = tagStart;
                 actionStart = in.valueStart;
                 actionEnd = in.offset;

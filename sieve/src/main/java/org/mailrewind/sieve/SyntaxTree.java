@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.mailrewind.sieve.Token.Kind;
@@ -10,7 +11,7 @@ import org.mailrewind.sieve.Token.Kind;
 /** The structure of a valid script, with each part as source text without comments or optional spelling. */
 final class SyntaxTree {
     /** The test of an {@code else} branch. */
-    static final Test ALWAYS = new Test("true ", 0, true);
+    static final Test ALWAYS = new Test("true ", 0, true, "true", List.of());
 
     /** Tests that depend only on the header block, the envelope and the size. */
     private static final Set<String> HEADER_TESTS = Set.of("address", "envelope", "exists", "header", "size");
@@ -49,12 +50,14 @@ final class SyntaxTree {
     /**
      * @param leafCount the number of tests other than logical operators
      * @param isHeaderOnly whether all of those are in {@link #HEADER_TESTS}
+     * @param operands empty unless {@code name} is that of a logical operator
      */
-    record Test(String text, int leafCount, boolean isHeaderOnly) {}
+    record Test(String text, int leafCount, boolean isHeaderOnly, String name, List<Test> operands) {}
 
     private final TokenReader reader;
     private final StringBuilder requireCommands = new StringBuilder();
     private final List<Node> commands;
+    private final Set<String> headerTests = new LinkedHashSet<>();
     private boolean isPure = true;
     private int leafCount;
 
@@ -94,6 +97,11 @@ final class SyntaxTree {
         return leafCount;
     }
 
+    /** Returns the distinct texts of the {@link #HEADER_TESTS}, in the order of their first occurrence. */
+    List<String> listHeaderTests() {
+        return List.copyOf(headerTests);
+    }
+
     private List<Node> readCommands() throws SieveSyntaxException {
         List<Node> nodes = new ArrayList<>();
         while (!isAt("}")) {
@@ -130,19 +138,45 @@ final class SyntaxTree {
     }
 
     private Test readTest() throws SieveSyntaxException {
-        StringBuilder text = new StringBuilder();
-        int previousLeafCount = leafCount;
-        boolean isHeaderOnly = true;
-        while (!isAt("{")) {
+        String name = reader.read(Kind.IDENTIFIER, "a test").text();
+        if (!OPERATORS.contains(name)) {
+            return readLeaf(name);
+        }
+        List<Test> operands = new ArrayList<>();
+        String text = name + " ";
+        if (name.equals("not")) {
+            operands.add(readTest());
+            text += operands.getFirst().text();
+        } else if (reader.accept(Kind.PUNCTUATION, "(")) {
+            do {
+                operands.add(readTest());
+            } while (reader.accept(Kind.PUNCTUATION, ","));
+            reader.readPunctuation(")");
+            text += operands.stream().map(Test::text).collect(joining(",", "(", ")"));
+        }
+        return new Test(
+                text,
+                operands.stream().mapToInt(Test::leafCount).sum(),
+                operands.stream().allMatch(Test::isHeaderOnly),
+                name,
+                operands);
+    }
+
+    private Test readLeaf(String name) throws SieveSyntaxException {
+        StringBuilder text = new StringBuilder(name + " ");
+        boolean isInList = false;
+        while (!isAt("{") && !isAt(")") && (isInList || !isAt(","))) {
             Token token = readToken();
             text.append(formatToken(token));
-            if (token.kind() == Kind.IDENTIFIER && !OPERATORS.contains(token.text())) {
-                leafCount++;
-                isHeaderOnly &= HEADER_TESTS.contains(token.text());
-                isPure &= HEADER_TESTS.contains(token.text()) || OTHER_PURE_TESTS.contains(token.text());
-            }
+            isInList = token.isPunctuation("[") || (isInList && !token.isPunctuation("]"));
         }
-        return new Test(text.toString(), leafCount - previousLeafCount, isHeaderOnly);
+        Test test = new Test(text.toString(), 1, HEADER_TESTS.contains(name), name, List.of());
+        leafCount++;
+        isPure &= test.isHeaderOnly() || OTHER_PURE_TESTS.contains(name);
+        if (test.isHeaderOnly()) {
+            headerTests.add(test.text());
+        }
+        return test;
     }
 
     private boolean isAt(String terminator) {

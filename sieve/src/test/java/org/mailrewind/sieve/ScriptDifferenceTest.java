@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -92,6 +93,48 @@ class ScriptDifferenceTest {
         assertThat(unreportedCount).isGreaterThan(5000);
     }
 
+    @Test
+    void residualHasTheVerdictOfTheNewScript() throws SieveSyntaxException {
+        int comparisonCount = 0;
+        for (int seed = 0; seed < 1000; seed++) {
+            Random random = new Random(seed);
+            ScriptGenerator scripts = new ScriptGenerator(random);
+            List<String> rules = new ArrayList<>();
+            for (int index = 0; index < 8; index++) {
+                rules.add(scripts.generateRule());
+            }
+            String oldSource = ScriptGenerator.joinRules(rules);
+            editRules(rules, scripts.generateRule(), random);
+            String newSource = ScriptGenerator.joinRules(rules);
+            HeaderTests tests = HeaderTests.compile(oldSource);
+            ScriptSpecializer specializer = ScriptSpecializer.create(oldSource, newSource);
+            SieveScript newScript = SieveScript.compile(newSource);
+            for (int index = 0; tests != null && specializer != null && index < 5; index++) {
+                byte[] email = new EmailGenerator(random).generateEmail();
+                String residual = specializer.buildResidual(tests.computeResults(createInput(email)));
+                assertThat(evaluate(SieveScript.compile(residual), email))
+                        .as("seed %d", seed)
+                        .isEqualTo(evaluate(newScript, email));
+                comparisonCount++;
+            }
+        }
+        assertThat(comparisonCount).isGreaterThan(1000);
+    }
+
+    @Test
+    void residualKeepsOnlyUnknownTests() throws SieveSyntaxException {
+        String oldSource = "if anyof (exists \"a\", exists [\"b\", \"c\"]) { stop; }";
+        String newSource =
+                "if allof (exists \"a\", exists \"d\") { discard; } elsif not exists [\"b\", \"c\"] { stop; } else { discard; }";
+        BitSet results = Objects.requireNonNull(HeaderTests.compile(oldSource))
+                .computeResults(createInput("a: 1\r\n".getBytes(UTF_8)));
+
+        String residual = Objects.requireNonNull(ScriptSpecializer.create(oldSource, newSource))
+                .buildResidual(results);
+
+        assertThat(SieveScript.compile(residual).findHeaderNames()).containsExactly("d");
+    }
+
     private static void editRules(List<String> rules, String newRule, Random random) {
         int index = random.nextInt(rules.size());
         String rule = rules.get(index);
@@ -109,8 +152,11 @@ class ScriptDifferenceTest {
     }
 
     private static List<SieveTarget> evaluate(SieveScript script, byte[] bytes) {
+        return script.evaluate(createInput(bytes));
+    }
+
+    private static SieveInput createInput(byte[] bytes) {
         ByteBuffer email = ByteBuffer.wrap(bytes);
-        return script.evaluate(
-                new SieveInput("ann@example.com", "bob+news@example.org", bytes.length, email, () -> email, _ -> true));
+        return new SieveInput("ann@example.com", "bob+news@example.org", bytes.length, email, () -> email, _ -> true);
     }
 }

@@ -2,16 +2,23 @@ package org.mailrewind.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.RecordSummary;
+import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.segment.FieldSet;
 import org.mailrewind.store.segment.MessageIdHashes;
 import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentReader;
+import org.mailrewind.store.segment.TestResults;
 
 /** Reads one mailbox's history, and the emails that it delivers, for a replay. One thread uses an instance. */
 public final class ReplayReader implements AutoCloseable {
@@ -19,6 +26,51 @@ public final class ReplayReader implements AutoCloseable {
     @FunctionalInterface
     public interface RecordVisitor {
         void visitRecord(byte[] bytes, int start, int end);
+
+        /** Receives a record whose bytes have not been read. Returns false to get it through {@link #visitRecord} instead. */
+        default boolean visitSummary(SummarizedRecord record) {
+            return false;
+        }
+    }
+
+    private final class SummarizedEntry implements SummarizedRecord {
+        @Override
+        public RecordSummary getSummary() {
+            return Objects.requireNonNull(getEntry().getSummary());
+        }
+
+        @Override
+        public long getPosition() {
+            return getEntry().getPosition();
+        }
+
+        @Override
+        public int getSizeBytes() {
+            return getEntry().getSizeBytes();
+        }
+
+        @Override
+        public int getImageCount() {
+            return getEntry().getImageCount();
+        }
+
+        @Override
+        public long getEmailId(int imageIndex) {
+            return getEntry().getEmailId(imageIndex);
+        }
+
+        @Override
+        public boolean deletesKeptMessage(int imageIndex) {
+            return getEntry().deletesKeptMessage(imageIndex);
+        }
+
+        @Override
+        public void readRecord(RecordOutline outline) {
+            ByteRange loaded = loadRow();
+            Decoder in = new Decoder(loaded.getArray(), loaded.getStart());
+            HistoryTable.readPreamble(in);
+            outline.read(loaded.getArray(), in.getOffset(), loaded.getEnd());
+        }
     }
 
     private final StoredMailbox mailbox;
@@ -29,8 +81,7 @@ public final class ReplayReader implements AutoCloseable {
 
     // Of the current record.
     private @Nullable SegmentEntry entry;
-    private byte[] row = Keys.EMPTY_VALUE;
-    private int rowStart;
+    private @Nullable ByteRange row;
     private @Nullable ByteBuffer header;
 
     /** Unless {@code usesSegments} is true, only rows are read, even if the view has replay segments. */
@@ -43,18 +94,24 @@ public final class ReplayReader implements AutoCloseable {
     /** Visits the records after {@code position}, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
         messageIdHashes = new MessageIdHashes();
+        SummarizedEntry summarized = new SummarizedEntry();
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
             @Override
             public void visitEntry(SegmentEntry next) {
                 entry = next;
                 messageIdHashes.addEntry(next);
-                visitRow(next.getArray(), next.getRowStart(), next.getRowEnd(), visitor);
+                row = null;
+                header = null;
+                if (next.getSummary() == null || !visitor.visitSummary(summarized)) {
+                    visitRow(loadRow(), visitor);
+                }
             }
 
             @Override
             public void visitGap(long after, long last) {
                 entry = null;
-                history.visitRows(after, last, (bytes, sizeBytes) -> visitRow(bytes, 0, sizeBytes, visitor));
+                history.visitRows(
+                        after, last, (bytes, sizeBytes) -> visitRow(new ByteRange(bytes, 0, sizeBytes), visitor));
             }
         };
         if (segments != null) {
@@ -64,9 +121,31 @@ public final class ReplayReader implements AutoCloseable {
         }
     }
 
-    private void visitRow(byte[] bytes, int start, int end, RecordVisitor visitor) {
-        row = bytes;
-        rowStart = start;
+    private SegmentEntry getEntry() {
+        return Objects.requireNonNull(entry);
+    }
+
+    /** Returns the current record's row. If its segment is unreadable, the database still has it. */
+    private ByteRange loadRow() {
+        if (row == null) {
+            row = getEntry().findRow();
+        }
+        if (row == null) {
+            byte[] value = mailbox.rows.get(
+                    Family.HISTORY, Keys.ofPosition(mailbox.id, getEntry().getPosition()));
+            row = new ByteRange(
+                    Objects.requireNonNull(value, "a replay segment has a verb that the history lacks"),
+                    0,
+                    value.length);
+        }
+        return row;
+    }
+
+    private void visitRow(ByteRange next, RecordVisitor visitor) {
+        byte[] bytes = next.getArray();
+        int start = next.getStart();
+        int end = next.getEnd();
+        row = next;
         header = null;
         Decoder in = new Decoder(bytes, start);
         if (HistoryTable.readPreamble(in) == 0) {
@@ -93,7 +172,13 @@ public final class ReplayReader implements AutoCloseable {
 
     /** Returns the UID of the only message that the current record, a delivery, has created. */
     public long getDeliveredUid() {
-        return HistoryTable.readFirstUid(new Decoder(row, rowStart));
+        return HistoryTable.readFirstUid(
+                new Decoder(loadRow().getArray(), loadRow().getStart()));
+    }
+
+    /** Returns the stored results of the header tests for the current record, a delivery, or null. */
+    public @Nullable TestResults findTestResults() {
+        return entry == null ? null : entry.getTestResults();
     }
 
     /**

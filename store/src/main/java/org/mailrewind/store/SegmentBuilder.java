@@ -1,10 +1,10 @@
 package org.mailrewind.store;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentPlanner;
@@ -29,10 +30,13 @@ public final class SegmentBuilder {
 
     private final ShardView view;
     private final ViewSegments segments;
+    private final DeliveryTester tester;
+    private final RecordOutline record = new RecordOutline();
 
     private SegmentBuilder(ShardView view, ViewSegments segments) {
         this.view = view;
         this.segments = segments;
+        tester = new DeliveryTester(view);
     }
 
     /**
@@ -99,7 +103,9 @@ public final class SegmentBuilder {
             segments.visitRange(id, after, last, new SegmentReader.Visitor() {
                 @Override
                 public void visitEntry(SegmentEntry entry) {
-                    writer.addEntry(entry);
+                    if (!writer.tryAddEntry(entry)) {
+                        visitGap(entry.getPosition() - 1, entry.getPosition());
+                    }
                 }
 
                 @Override
@@ -115,19 +121,28 @@ public final class SegmentBuilder {
         writer.endMailbox(id.value());
     }
 
-    private static void writeRow(
-            byte[] row, @Nullable StoredMailbox mailbox, HistoryRange history, SegmentWriter writer) {
+    private void writeRow(byte[] row, @Nullable StoredMailbox mailbox, HistoryRange history, SegmentWriter writer) {
         Decoder in = new Decoder(row);
-        HistoryTable.readPreamble(in);
-        HistoryRecord record = in.readMessage(HistoryRecord.parser());
-        byte[] header = null;
-        StoredEmail email = null;
-        if (record.getVerb().hasDeliver() && record.getVerb().getDeliver().getRepeatOf() == 0) {
-            ByteBuffer stored = history.readHeader(new EmailId(record.getPosition()));
-            header = new byte[stored.remaining()];
-            stored.get(stored.position(), header);
-            email = mailbox == null ? null : mailbox.getEmails().find(new EmailId(record.getPosition()));
+        boolean isStaged = HistoryTable.readPreamble(in) != 0;
+        long position = record.read(row, in.getOffset(), row.length).getPosition();
+        if (!isStaged && record.getAction() != Verb.ActionCase.DELIVER) {
+            writer.addVerb(record, row);
+            return;
         }
-        writer.addRow(record.getPosition(), row, header, email == null ? 0 : email.messageIdHash());
+        EmailId id = new EmailId(position);
+        byte[] header = isStaged || record.readDelivery().isRepeat()
+                ? Keys.EMPTY_VALUE
+                : ByteString.copyFrom(history.readHeader(id).duplicate()).toByteArray();
+        if (!SegmentWriter.canStoreHeader(header)) {
+            writer.addRow(position, row);
+            return;
+        }
+        StoredEmail email = mailbox == null ? null : mailbox.getEmails().find(id);
+        writer.addDelivery(
+                record,
+                row,
+                header,
+                email == null ? 0 : email.messageIdHash(),
+                tester.computeResults(record.readDelivery(), header));
     }
 }

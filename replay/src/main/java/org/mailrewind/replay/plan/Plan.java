@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.Subscribe;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RecordOutline;
@@ -110,6 +111,12 @@ public final class Plan {
             return true;
         }
         long position = outline.getPosition();
+        if (!hasHadOtherFolders
+                && !outline.hasLayoutEvents()
+                && (outline.getAction() == Verb.ActionCase.COPY || outline.getAction() == Verb.ActionCase.MOVE)) {
+            // The destination exists live, and therefore in this plan.
+            return false;
+        }
         switch (outline.getAction()) {
             case APPEND, COPY, MOVE, CREATE_FOLDER -> folders.setExistence(outline.readActionFolder(), true, position);
             case RENAME_FOLDER -> {

@@ -1,9 +1,11 @@
 package org.mailrewind.shard.machine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,13 +14,16 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.segment.FieldSet;
 
 class ReplaySegmentsTest extends ShardFixture {
     @Test
@@ -53,6 +58,50 @@ class ReplaySegmentsTest extends ShardFixture {
     }
 
     @Test
+    void everyDamagedColumnFallsBackToTheRows() throws IOException {
+        deliverSegments(1, Duration.ZERO);
+        Path file = shard.listSegmentFiles().getFirst();
+        byte[] intact = Files.readAllBytes(file);
+        List<String> expected = readRecordsAndSubjects();
+
+        for (int offset = 0; offset < intact.length; offset += 23) {
+            byte[] damaged = intact.clone();
+            damaged[offset] ^= 1;
+            Files.write(file, damaged);
+            assertThat(readRecordsAndSubjects()).isEqualTo(expected);
+            shard.updateSegments(Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void mergeReadsADamagedColumnFromTheRows() throws IOException {
+        deliverSegments(1, Duration.ZERO);
+        Path file = shard.listSegmentFiles().getFirst();
+        List<String> expected = readRecordsAndSubjects();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[new String(bytes, ISO_8859_1).indexOf("Subject: ")] ^= 1;
+        Files.write(file, bytes);
+
+        deliverSegments(3, Duration.ZERO);
+
+        assertThat(listSegmentNames()).containsExactly("0-40.replay4");
+        assertThat(readRecordsAndSubjects()).startsWith(expected.toArray(String[]::new));
+    }
+
+    @Test
+    void verbsBeyondTheShapeLimitKeepTheirRows() throws IOException {
+        for (int index = 0; index < 700; index++) {
+            shard.write(Requests.deliver("m" + index), "x".repeat(200) + index);
+        }
+        List<String> expected = readRecordsAndSubjects();
+
+        shard.updateSegments(Long.MAX_VALUE);
+
+        assertThat(readRecordsAndSubjects()).isEqualTo(expected);
+        assertThat(listSegmentNames()).containsExactly("0-700.replay4");
+    }
+
+    @Test
     void rebuildsADamagedSegment() throws IOException {
         deliverSegments(2, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
@@ -73,7 +122,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay3", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay4", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -92,7 +141,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay3");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay4");
     }
 
     @Test
@@ -107,14 +156,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactly("15-25.replay3");
+        assertThat(listSegmentNames()).containsExactly("15-25.replay4");
     }
 
     @Test
     void deletesSegmentsAfterADay() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("10-20.replay3", "20-30.replay3");
+        assertThat(listSegmentNames()).containsExactly("10-20.replay4", "20-30.replay4");
     }
 
     @Test
@@ -123,7 +172,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         shard.updateSegments(Files.size(shard.listSegmentFiles().getLast()));
         shard.updateSegments(Long.MAX_VALUE);
-        assertThat(listSegmentNames()).containsExactly("20-30.replay3");
+        assertThat(listSegmentNames()).containsExactly("20-30.replay4");
 
         shard.deliverMany(10, "INBOX");
         shard.updateSegments(0);
@@ -142,6 +191,21 @@ class ReplaySegmentsTest extends ShardFixture {
         return shard.listSegmentFiles().stream()
                 .map(file -> file.getFileName().toString())
                 .toList();
+    }
+
+    /** All records must be deliveries, at the positions from 1. */
+    private List<String> readRecordsAndSubjects() {
+        List<String> values = new ArrayList<>();
+        try (ShardView view = shard.openReplayView();
+                ReplayReader reader = new ReplayReader(view.findMailbox(TestShard.MAILBOX), true)) {
+            reader.visitRecords(0, (bytes, start, end) -> {
+                ByteBuffer fields = reader.readHeaderFields(
+                        new EmailId(values.size() + 1), false, new FieldSet(List.of("subject")));
+                values.add(new String(bytes, start, end - start, ISO_8859_1)
+                        + HeaderBlock.of(fields).findText("Subject"));
+            });
+        }
+        return values;
     }
 
     /** All records must be deliveries. Only a segment tells a header's size without a read. */

@@ -5,75 +5,108 @@ import java.io.RandomAccessFile;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.segment.SegmentIndex.Run;
 
-/** Reads runs from one segment. It keeps its last block, which adjacent mailboxes share. One thread uses an instance. */
+/** Reads runs from one segment. It keeps each column's last page, which adjacent mailboxes share. One thread uses an instance. */
 final class SegmentCursor {
     final ReplaySegment segment;
+    private final ReplaySegments segments;
+    private final @Nullable ColumnCursor[] columns = new ColumnCursor[Columns.COUNT];
     private @Nullable SegmentIndex index;
     private @Nullable RandomAccessFile file;
+    private long fileOffset;
     private byte[] stored = new byte[0];
-    private byte[] block = new byte[0];
-    private int blockIndex = -1;
-    private int blockBytes;
-    private int entryOffset;
+    private int ordinal;
+    private boolean isUnreadable;
 
-    SegmentCursor(ReplaySegment segment) {
+    SegmentCursor(ReplaySegments segments, ReplaySegment segment) {
+        this.segments = segments;
         this.segment = segment;
     }
 
-    /** Returns the mailbox's last position here, or zero. Moves to its run if that position is above {@code after}. */
-    long seekRun(long mailboxId, long after) throws IOException {
-        int runIndex = loadIndex().findRun(mailboxId);
-        if (runIndex < 0) {
-            return 0;
-        }
-        Run run = loadIndex().getRun(runIndex);
-        if (run.lastPosition() > after && run.blockIndex() != blockIndex) {
-            loadBlock(run.blockIndex());
-        }
-        entryOffset = run.entryOffset();
-        return run.lastPosition();
+    /** Returns whether a read has failed. Every later one then finds nothing. */
+    boolean isUnreadable() {
+        return isUnreadable;
     }
 
-    /** Reads the next entry of the run, which must have one. */
-    void readEntry(SegmentEntry entry) throws IOException {
-        if (entryOffset == blockBytes) {
-            loadBlock(blockIndex + 1);
-            entryOffset = 0;
+    /** Moves before the mailbox's first verb, and returns its last position here, or zero. */
+    long seekRun(long mailboxId) {
+        try {
+            int runIndex = loadIndex().findRun(mailboxId);
+            if (runIndex >= 0) {
+                Run run = loadIndex().getRun(runIndex);
+                ordinal = run.firstOrdinal() - 1;
+                return run.lastPosition();
+            }
+        } catch (IOException e) {
+            reportFailure(e);
         }
-        entryOffset = entry.decode(block, entryOffset);
+        return 0;
     }
 
-    private SegmentIndex loadIndex() throws IOException {
+    /** Moves to the run's next verb, which must exist. Returns false if that is unreadable. */
+    boolean readNextVerb(VerbOutline outline) {
+        ordinal++;
+        ColumnCursor value = findValue(Columns.OUTLINES);
+        if (value == null || index == null) {
+            isUnreadable = true;
+            return false;
+        }
+        outline.decode(value.page, value.valueStart, value.valueEnd, segment.startPosition, index);
+        return true;
+    }
+
+    /** Returns a cursor at the current verb's value, or null if it has none or the segment {@link #isUnreadable}. */
+    @Nullable
+    ColumnCursor findValue(int column) {
+        ColumnCursor cursor = columns[column];
+        if (cursor == null) {
+            cursor = new ColumnCursor(this, column);
+            columns[column] = cursor;
+        }
+        try {
+            return !isUnreadable && cursor.seekValue(ordinal) ? cursor : null;
+        } catch (IOException e) {
+            reportFailure(e);
+            return null;
+        }
+    }
+
+    SegmentIndex loadIndex() throws IOException {
         if (index == null) {
             index = segment.loadIndex();
         }
         return index;
     }
 
-    private void loadBlock(int nextIndex) throws IOException {
+    /** Returns an array that starts with the page, and is valid until the next call. */
+    byte[] readStoredPage(SegmentIndex.Page page) throws IOException {
         if (file == null) {
             file = segment.openFile();
         }
-        int offset = loadIndex().getBlockOffset(nextIndex);
-        int storedBytes = loadIndex().getBlockOffset(nextIndex + 1) - offset;
-        stored = ensureCapacity(stored, storedBytes);
-        if (nextIndex != blockIndex + 1) {
-            file.seek(offset);
+        stored = ensureCapacity(stored, page.sizeBytes());
+        if (page.fileOffset() != fileOffset) {
+            file.seek(page.fileOffset());
         }
-        file.readFully(stored, 0, storedBytes);
-        blockBytes = BlockCodec.verifyBlock(stored, storedBytes);
-        block = ensureCapacity(block, blockBytes);
-        BlockCodec.decodeBlock(stored, storedBytes, block);
-        blockIndex = nextIndex;
+        file.readFully(stored, 0, page.sizeBytes());
+        fileOffset = (long) page.fileOffset() + page.sizeBytes();
+        return stored;
     }
 
-    private static byte[] ensureCapacity(byte[] buffer, int sizeBytes) {
-        return buffer.length >= sizeBytes ? buffer : new byte[sizeBytes + sizeBytes / 4];
+    static byte[] ensureCapacity(byte[] buffer, int sizeBytes) {
+        return buffer.length >= sizeBytes ? buffer : new byte[sizeBytes + sizeBytes / 8];
     }
 
-    void closeFile() throws IOException {
-        if (file != null) {
-            file.close();
+    void closeFile() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            reportFailure(e);
         }
+    }
+
+    private void reportFailure(IOException cause) {
+        isUnreadable = true;
+        segments.reportUnreadable(segment, cause);
     }
 }

@@ -1,95 +1,99 @@
 package org.mailrewind.store.segment;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.store.kv.Decoder;
-import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.replay.RecordSummary;
 
 /**
- * One verb in a block: its position, its history row, and for a delivery its header's size, its Message-ID hash and {@linkplain FieldSet
- * packed} fields. One thread reuses an instance for entry after entry.
+ * The current verb of a segment. Its row and header fields are in other columns, which are read on demand. One thread reuses
+ * an instance for verb after verb.
  */
 public final class SegmentEntry {
-    private byte[] bytes = new byte[0];
+    final VerbOutline outline = new VerbOutline();
+    private @Nullable SegmentCursor cursor;
     private byte[] fieldBuffer = new byte[0];
-    private long position;
-    private int start;
-    private int rowStart;
-    private int rowEnd;
-    private int headerSizeBytes;
-    private long messageIdHash;
-    private int fieldsStart;
-    private int end;
 
-    /** {@code header} is null unless the verb delivers a new email. */
-    static void encode(long position, byte[] row, byte @Nullable [] header, long messageIdHash, Encoder out) {
-        out.putVarint(position).putBytes(row);
-        if (header == null || header.length == 0 || header.length > FieldSet.MAX_PACKED_HEADER_BYTES) {
-            out.putVarint(0);
-        } else {
-            Encoder fields = new Encoder(header.length);
-            FieldSet.packHeader(header, fields);
-            out.putVarint(header.length).putFixed(messageIdHash).putBytes(fields.build());
-        }
+    /** Moves to the next verb of {@code segment}, and returns false if that is unreadable. */
+    boolean readNextVerb(SegmentCursor segment) {
+        cursor = segment;
+        return segment.readNextVerb(outline);
     }
 
-    /** Moves to the entry at {@code offset} of {@code block}, and returns the offset of the next. */
-    int decode(byte[] block, int offset) {
-        Decoder in = new Decoder(block, offset);
-        bytes = block;
-        start = offset;
-        position = in.readVarint();
-        int rowBytes = in.readInt();
-        rowStart = in.getOffset();
-        rowEnd = rowStart + rowBytes;
-        in.skip(rowBytes);
-        headerSizeBytes = in.readInt();
-        messageIdHash = headerSizeBytes == 0 ? 0 : in.readFixed();
-        int fieldBytes = headerSizeBytes == 0 ? 0 : in.readInt();
-        fieldsStart = in.getOffset();
-        end = fieldsStart + fieldBytes;
-        return end;
-    }
-
-    void copyTo(Encoder out) {
-        out.putRaw(bytes, start, end - start);
+    SegmentCursor getCursor() {
+        return Objects.requireNonNull(cursor);
     }
 
     public long getPosition() {
-        return position;
+        return outline.position;
     }
 
-    /** Returns the array that holds the row from {@link #getRowStart} to {@link #getRowEnd} exclusive. */
-    public byte[] getArray() {
-        return bytes;
+    public @Nullable RecordSummary getSummary() {
+        return outline.shape.summary();
     }
 
-    public int getRowStart() {
-        return rowStart;
-    }
-
-    public int getRowEnd() {
-        return rowEnd;
+    /** Returns the results of the header tests of a delivery's recorded filter version, or null. */
+    public @Nullable TestResults getTestResults() {
+        return outline.shape.testResults();
     }
 
     /** Returns the size of the whole header block, or zero if the entry has none. */
     public int getHeaderSizeBytes() {
-        return headerSizeBytes;
+        return outline.headerSizeBytes;
+    }
+
+    /** Returns the size of the email, or zero if the entry has no header. */
+    public int getSizeBytes() {
+        return outline.sizeBytes;
     }
 
     /** Returns zero if the entry has no header, or that has no Message-ID. */
     long getMessageIdHash() {
-        return messageIdHash;
+        return outline.messageIdHash;
     }
 
-    /** Returns a header block with at least {@code fields}, valid until the next call, or null if they are not here. */
+    /** Returns zero for a delivery. The images are complete only if the entry has a summary. */
+    public int getImageCount() {
+        return outline.imageCount;
+    }
+
+    public long getEmailId(int imageIndex) {
+        return outline.images[imageIndex] >>> 1;
+    }
+
+    public boolean deletesKeptMessage(int imageIndex) {
+        return (outline.images[imageIndex] & 1) != 0;
+    }
+
+    /** Returns the history row, valid until the next verb, or null if it is unreadable. */
+    public @Nullable ByteRange findRow() {
+        ColumnCursor value = getCursor().findValue(getRowColumn(outline.shape));
+        return value == null ? null : new ByteRange(value.page, value.valueStart, value.valueEnd);
+    }
+
+    static int getRowColumn(VerbShape shape) {
+        return shape.summary() == null ? Columns.REQUIRED_ROWS : Columns.SUMMARIZED_ROWS;
+    }
+
+    /**
+     * Returns a header block with at least {@code fields}, valid until the next call, or null if they are not here. Only the
+     * fields with one name keep their order.
+     */
     public @Nullable ByteBuffer findHeaderFields(FieldSet fields) {
-        if (headerSizeBytes == 0 || !fields.isPacked()) {
+        if (outline.headerSizeBytes == 0 || !fields.isStored) {
             return null;
         }
-        if (fieldBuffer.length < headerSizeBytes) {
-            fieldBuffer = new byte[2 * headerSizeBytes];
+        fieldBuffer = SegmentCursor.ensureCapacity(fieldBuffer, outline.headerSizeBytes);
+        int sizeBytes = 0;
+        for (int column : fields.columns) {
+            ColumnCursor value = getCursor().findValue(column);
+            if (value != null) {
+                System.arraycopy(
+                        value.page, value.valueStart, fieldBuffer, sizeBytes, value.valueEnd - value.valueStart);
+                sizeBytes += value.valueEnd - value.valueStart;
+            }
         }
-        return ByteBuffer.wrap(fieldBuffer, 0, fields.copyFields(bytes, fieldsStart, end, fieldBuffer));
+        return getCursor().isUnreadable() ? null : ByteBuffer.wrap(fieldBuffer, 0, sizeBytes);
     }
 }

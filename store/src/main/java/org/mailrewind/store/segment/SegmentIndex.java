@@ -1,60 +1,91 @@
 package org.mailrewind.store.segment;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a segment file: a run per mailbox in id order, the offset of each block and of the index, the two counts,
- * and a checksum that also covers the file's name. Immutable.
+ * The end of a segment file: a run per mailbox in id order, the pages by column, the shapes, the index's size, and a
+ * checksum that also covers the file's name. Thread-safe.
  */
 final class SegmentIndex {
-    private static final int RUN_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
-    private static final int FOOTER_BYTES = 3 * Integer.BYTES;
+    private static final int RUN_BYTES = 2 * Long.BYTES + Integer.BYTES;
+    private static final int PAGE_BYTES = 3 * Integer.BYTES;
+    private static final int FOOTER_BYTES = 2 * Integer.BYTES;
 
-    /** A mailbox's entries, which start at {@code entryOffset} of a block and may continue in the next blocks. */
-    record Run(long mailboxId, long lastPosition, int blockIndex, int entryOffset) {}
+    /** A mailbox's verbs, which have consecutive ordinals. */
+    record Run(long mailboxId, long lastPosition, int firstOrdinal) {}
+
+    /** Holds a column's values from {@code firstOrdinal} to that of its next page. */
+    record Page(int firstOrdinal, int fileOffset, int sizeBytes) {}
 
     private final ByteBuffer bytes;
     private final int runCount;
+    private final int[] firstPageIndexes = new int[Columns.COUNT + 1];
+    private final int runsOffset;
+    private final int pagesOffset;
+    private final int[] shapeOffsets;
 
-    private SegmentIndex(ByteBuffer bytes, int runCount) {
+    /** Decoded on demand. A race decodes an immutable shape twice. */
+    private final @Nullable VerbShape[] shapes;
+
+    private SegmentIndex(ByteBuffer bytes) {
         this.bytes = bytes;
-        this.runCount = runCount;
+        runCount = bytes.getInt();
+        shapes = new VerbShape[bytes.getInt()];
+        for (int column = 0; column < Columns.COUNT; column++) {
+            firstPageIndexes[column + 1] = firstPageIndexes[column] + bytes.getInt();
+        }
+        runsOffset = bytes.position();
+        pagesOffset = runsOffset + runCount * RUN_BYTES;
+        shapeOffsets = new int[shapes.length];
+        int offset = pagesOffset + firstPageIndexes[Columns.COUNT] * PAGE_BYTES;
+        for (int index = 0; index < shapes.length; index++) {
+            shapeOffsets[index] = offset;
+            offset += Integer.BYTES + bytes.getInt(offset);
+        }
     }
 
-    static byte[] encode(String fileName, List<Run> runs, IntList offsets) {
-        ByteBuffer out = ByteBuffer.allocate(runs.size() * RUN_BYTES + offsets.size() * Integer.BYTES + FOOTER_BYTES);
-        for (Run run : runs) {
-            out.putLong(run.mailboxId())
-                    .putLong(run.lastPosition())
-                    .putInt(run.blockIndex())
-                    .putInt(run.entryOffset());
-        }
-        offsets.intStream().forEach(out::putInt);
-        out.putInt(runs.size()).putInt(offsets.size());
+    static byte[] encode(String fileName, List<Run> runs, List<List<Page>> pagesByColumn, List<byte[]> shapes) {
+        ByteBuffer out = ByteBuffer.allocate((2 + Columns.COUNT) * Integer.BYTES
+                + runs.size() * RUN_BYTES
+                + pagesByColumn.stream().mapToInt(List::size).sum() * PAGE_BYTES
+                + shapes.stream()
+                        .mapToInt(shape -> Integer.BYTES + shape.length)
+                        .sum()
+                + FOOTER_BYTES);
+        out.putInt(runs.size()).putInt(shapes.size());
+        pagesByColumn.forEach(pages -> out.putInt(pages.size()));
+        runs.forEach(
+                run -> out.putLong(run.mailboxId()).putLong(run.lastPosition()).putInt(run.firstOrdinal()));
+        pagesByColumn.stream()
+                .flatMap(List::stream)
+                .forEach(page -> out.putInt(page.firstOrdinal())
+                        .putInt(page.fileOffset())
+                        .putInt(page.sizeBytes()));
+        shapes.forEach(shape -> out.putInt(shape.length).put(shape));
+        out.putInt(out.capacity());
         return out.putInt(computeChecksum(fileName, out.array())).array();
     }
 
     static SegmentIndex read(String fileName, RandomAccessFile file) throws IOException {
         long fileBytes = file.length();
         file.seek(fileBytes - FOOTER_BYTES);
-        int runCount = file.readInt();
-        long indexBytes = (long) runCount * RUN_BYTES + (long) file.readInt() * Integer.BYTES + FOOTER_BYTES;
+        int indexBytes = file.readInt();
         if (indexBytes < FOOTER_BYTES || indexBytes > Math.min(fileBytes, SegmentWriter.MAX_FILE_BYTES)) {
             throw new IOException("the index claims " + indexBytes + " bytes in a file of " + fileBytes);
         }
-        byte[] index = new byte[(int) indexBytes];
+        byte[] index = new byte[indexBytes];
         file.seek(fileBytes - indexBytes);
         file.readFully(index);
         ByteBuffer buffer = ByteBuffer.wrap(index);
         if (buffer.getInt(index.length - Integer.BYTES) != computeChecksum(fileName, index)) {
             throw new IOException("the index has a wrong checksum");
         }
-        return new SegmentIndex(buffer, runCount);
+        return new SegmentIndex(buffer);
     }
 
     private static int computeChecksum(String fileName, byte[] index) {
@@ -73,7 +104,7 @@ final class SegmentIndex {
         int high = runCount - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = Long.compareUnsigned(bytes.getLong(middle * RUN_BYTES), mailboxId);
+            int order = Long.compareUnsigned(bytes.getLong(runsOffset + middle * RUN_BYTES), mailboxId);
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -86,16 +117,55 @@ final class SegmentIndex {
     }
 
     Run getRun(int runIndex) {
-        int offset = runIndex * RUN_BYTES;
+        int offset = runsOffset + runIndex * RUN_BYTES;
         return new Run(
-                bytes.getLong(offset),
-                bytes.getLong(offset + Long.BYTES),
-                bytes.getInt(offset + 2 * Long.BYTES),
-                bytes.getInt(offset + 2 * Long.BYTES + Integer.BYTES));
+                bytes.getLong(offset), bytes.getLong(offset + Long.BYTES), bytes.getInt(offset + 2 * Long.BYTES));
     }
 
-    /** Returns the file offset of a block, which is also the end of the preceding one. */
-    int getBlockOffset(int blockIndex) {
-        return bytes.getInt(runCount * RUN_BYTES + blockIndex * Integer.BYTES);
+    /** Returns the index of the column's last page that starts at or before {@code ordinal}, or -1. */
+    int findPage(int column, int ordinal) {
+        int low = 0;
+        int high = getPageCount(column) - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            if (getFirstOrdinal(column, middle) <= ordinal) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return high;
+    }
+
+    /** Returns {@link Integer#MAX_VALUE} for the index after the last page. */
+    int getFirstOrdinal(int column, int pageIndex) {
+        return pageIndex == getPageCount(column) ? Integer.MAX_VALUE : bytes.getInt(getPageOffset(column, pageIndex));
+    }
+
+    Page getPage(int column, int pageIndex) {
+        int offset = getPageOffset(column, pageIndex);
+        return new Page(
+                bytes.getInt(offset), bytes.getInt(offset + Integer.BYTES), bytes.getInt(offset + 2 * Integer.BYTES));
+    }
+
+    VerbShape getShape(int shapeIndex) {
+        VerbShape shape = shapes[shapeIndex];
+        return shape != null ? shape : decodeShape(shapeIndex);
+    }
+
+    private VerbShape decodeShape(int shapeIndex) {
+        byte[] encoded = new byte[bytes.getInt(shapeOffsets[shapeIndex])];
+        bytes.get(shapeOffsets[shapeIndex] + Integer.BYTES, encoded);
+        VerbShape shape = VerbShape.decode(encoded);
+        shapes[shapeIndex] = shape;
+        return shape;
+    }
+
+    private int getPageCount(int column) {
+        return firstPageIndexes[column + 1] - firstPageIndexes[column];
+    }
+
+    private int getPageOffset(int column, int pageIndex) {
+        return pagesOffset + (firstPageIndexes[column] + pageIndex) * PAGE_BYTES;
     }
 }

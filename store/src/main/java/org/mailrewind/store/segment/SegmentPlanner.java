@@ -70,9 +70,9 @@ public final class SegmentPlanner {
             return false;
         }
         long after = findMergeStart(Math.max(gap.after(), gap.last() - maxVerbCount), gap.last());
-        try (SegmentWriter writer = new SegmentWriter(Files.createDirectories(segments.directory))) {
+        try (SegmentWriter writer = new SegmentWriter(Files.createDirectories(segments.directory), after)) {
             source.writeRange(after, gap.last(), writer);
-            segments.addSegment(writer.finishSegment(after, gap.last()));
+            segments.addSegment(writer.finishSegment(gap.last()));
         } catch (SegmentWriter.TooLargeException _) {
             maxVerbCount = Math.max(1, (gap.last() - after) / 2);
         }

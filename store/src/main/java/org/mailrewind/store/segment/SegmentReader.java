@@ -1,8 +1,6 @@
 package org.mailrewind.store.segment;
 
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -19,44 +17,37 @@ public final class SegmentReader implements AutoCloseable {
         void visitGap(long after, long last);
     }
 
-    private final ReplaySegments segments;
     private final List<SegmentCursor> cursors = new ArrayList<>();
     private final SegmentEntry entry = new SegmentEntry();
 
     SegmentReader(ReplaySegments segments) {
-        this.segments = segments;
         for (ReplaySegment segment : segments.listSegments()) {
-            cursors.add(new SegmentCursor(segment));
+            cursors.add(new SegmentCursor(segments, segment));
         }
     }
 
     /** Visits the mailbox's verbs after {@code after} up to {@code last}. */
     public void visitRange(long mailboxId, long after, long last, Visitor visitor) {
         long position = after;
-        for (Iterator<SegmentCursor> iterator = cursors.iterator(); iterator.hasNext() && position < last; ) {
-            SegmentCursor cursor = iterator.next();
+        for (int index = 0; index < cursors.size() && position < last; index++) {
+            SegmentCursor cursor = cursors.get(index);
             ReplaySegment segment = cursor.segment;
-            if (segment.endPosition <= position || segment.startPosition >= last) {
+            if (segment.endPosition <= position || segment.startPosition >= last || cursor.isUnreadable()) {
                 continue;
             }
             if (segment.startPosition > position) {
                 visitor.visitGap(position, segment.startPosition);
                 position = segment.startPosition;
             }
-            try {
-                long runEnd = Math.min(last, cursor.seekRun(mailboxId, position));
-                while (position < runEnd) {
-                    cursor.readEntry(entry);
-                    if (entry.getPosition() > position && entry.getPosition() <= last) {
-                        visitor.visitEntry(entry);
-                    }
-                    position = Math.max(position, entry.getPosition());
+            long runEnd = Math.min(last, cursor.seekRun(mailboxId));
+            while (position < runEnd && entry.readNextVerb(cursor)) {
+                if (entry.getPosition() > position && entry.getPosition() <= last) {
+                    visitor.visitEntry(entry);
                 }
+                position = Math.max(position, entry.getPosition());
+            }
+            if (!cursor.isUnreadable()) {
                 position = segment.endPosition;
-            } catch (IOException e) {
-                segments.reportUnreadable(segment, e);
-                closeCursor(cursor);
-                iterator.remove();
             }
         }
         if (position < last) {
@@ -64,16 +55,8 @@ public final class SegmentReader implements AutoCloseable {
         }
     }
 
-    private void closeCursor(SegmentCursor cursor) {
-        try {
-            cursor.closeFile();
-        } catch (IOException e) {
-            segments.reportUnreadable(cursor.segment, e);
-        }
-    }
-
     @Override
     public void close() {
-        cursors.forEach(this::closeCursor);
+        cursors.forEach(SegmentCursor::closeFile);
     }
 }

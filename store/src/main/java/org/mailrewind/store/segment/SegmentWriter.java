@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,15 +14,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.ByteRange;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderCursor;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.segment.SegmentIndex.Page;
 import org.mailrewind.store.segment.SegmentIndex.Run;
 
-/** Writes one segment: blocks of entries by mailbox id and position, then the index. One thread uses an instance. */
+/** Writes one segment: the columns of the verbs by mailbox id and position, then the index. One thread uses an instance. */
 public final class SegmentWriter implements AutoCloseable {
     static final int MAX_FILE_BYTES = 256 << 20;
-    private static final int BLOCK_BYTES = 32 * 1024;
+
+    private static final int PAGE_BYTES = 8 * 1024;
+
+    /** The rows are the largest column, so larger pages save system calls without reading far beyond a task's mailboxes. */
+    private static final int ROW_PAGE_BYTES = 24 * 1024;
+
+    /** Below the size at which filters truncate a header. */
+    private static final int MAX_HEADER_BYTES = 64 * 1024;
+
+    /** Bounds the index. Once the shapes have this size, a verb with a new one gets {@link VerbShape#NONE}. */
+    private static final int MAX_SHAPE_BYTES = 128 * 1024;
 
     /** Steady write-back keeps a large file from delaying the log's fsync. Durability is not needed. */
     private static final int SYNC_INTERVAL_BYTES = 4 << 20;
@@ -32,82 +49,165 @@ public final class SegmentWriter implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
+    private final long startPosition;
     private final Path temporaryPath;
     private final FileChannel channel;
     private final List<Run> runs = new ArrayList<>();
-    private final IntList blockOffsets = new IntArrayList();
-    private final Encoder block = new Encoder(2 * BLOCK_BYTES);
+    private final ColumnWriter[] columns = new ColumnWriter[Columns.COUNT];
+    private final Object2IntMap<VerbShape> indexesByShape = new Object2IntOpenHashMap<>();
+    private final List<byte[]> shapes = new ArrayList<>();
+    private int shapeBytes;
     private int fileBytes;
     private int syncedBytes;
-
-    // The current run. Its last position is zero while it is empty.
-    private int runBlockIndex;
-    private int runEntryOffset;
+    private int ordinal;
+    private int runOrdinal;
     private long lastPosition;
 
-    SegmentWriter(Path directory) throws IOException {
+    // Scratch space for the current verb.
+    private final VerbOutline outline = new VerbOutline();
+    private final Encoder[] values = new Encoder[Columns.COUNT];
+    private final @Nullable ColumnCursor[] copiedFields = new ColumnCursor[Columns.COUNT];
+
+    SegmentWriter(Path directory, long startPosition) throws IOException {
+        this.startPosition = startPosition;
+        Arrays.setAll(
+                columns,
+                column -> new ColumnWriter(
+                        column == Columns.SUMMARIZED_ROWS ? ROW_PAGE_BYTES : PAGE_BYTES, this::appendBytes));
+        Arrays.setAll(values, _ -> new Encoder(0));
+        addShape(VerbShape.NONE);
         temporaryPath = directory.resolve("incomplete");
         channel = FileChannel.open(temporaryPath, CREATE, TRUNCATE_EXISTING, WRITE);
     }
 
-    /** {@code header} is null unless the verb delivers a new email. */
-    public void addRow(long position, byte[] row, byte @Nullable [] header, long messageIdHash) {
-        SegmentEntry.encode(position, row, header, messageIdHash, block);
-        endEntry(position);
+    /** Returns whether {@link #addDelivery} accepts the header. A field without its line end would join the next column's. */
+    public static boolean canStoreHeader(byte[] header) {
+        return header.length > 0 && header.length <= MAX_HEADER_BYTES && header[header.length - 1] == '\n';
     }
 
-    public void addEntry(SegmentEntry entry) {
-        entry.copyTo(block);
-        endEntry(entry.getPosition());
+    /** Adds a verb that every replay reads in full. */
+    public void addRow(long position, byte[] row) {
+        outline.reset(position);
+        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
     }
 
-    /** Assigns the entries since the last call to a mailbox. */
-    public void endMailbox(long mailboxId) {
-        if (lastPosition != 0) {
-            runs.add(new Run(mailboxId, lastPosition, runBlockIndex, runEntryOffset));
+    /** Adds a verb other than Deliver. */
+    public void addVerb(RecordOutline record, byte[] row) {
+        outline.reset(record.getPosition());
+        RecordSummary summary = RecordSummary.summarizeRecord(record);
+        if (summary != null) {
+            outline.shape = new VerbShape(summary, null);
+            for (int index = 0; index < record.getImageCount(); index++) {
+                outline.addImage(record.getEmailId(index), summary.isDeletion() && record.wasKept(index));
+            }
         }
-        runBlockIndex = blockOffsets.size();
-        runEntryOffset = block.getSizeBytes();
-        lastPosition = 0;
+        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
     }
 
-    ReplaySegment finishSegment(long startPosition, long endPosition) throws IOException {
+    /** Adds the delivery of a new email. */
+    public void addDelivery(
+            RecordOutline record, byte[] row, byte[] header, long messageIdHash, @Nullable TestResults results) {
+        outline.reset(record.getPosition());
+        outline.shape = new VerbShape(RecordSummary.summarizeRecord(record), results);
+        outline.headerSizeBytes = header.length;
+        outline.sizeBytes = record.readDelivery().getSizeBytes();
+        outline.messageIdHash = messageIdHash;
+        for (HeaderCursor field = HeaderBlock.of(header).openCursor(); field.advance(); ) {
+            int start = field.getStartOffset();
+            int column = Columns.findFieldColumn(header, start, field.getNameLength());
+            if (column != Columns.NONE) {
+                values[column].putRaw(header, start, field.getEndOffset() - start);
+            }
+        }
+        for (int column = Columns.FIRST_FIELDS; column < Columns.COUNT; column++) {
+            flushValue(column);
+        }
+        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
+    }
+
+    /** Copies a verb from another segment. Returns false, and adds nothing, if a part of it is unreadable. */
+    public boolean tryAddEntry(SegmentEntry entry) {
+        ByteRange row = entry.findRow();
+        int endColumn = entry.getHeaderSizeBytes() == 0 ? Columns.FIRST_FIELDS : Columns.COUNT;
+        for (int column = Columns.FIRST_FIELDS; column < endColumn; column++) {
+            copiedFields[column] = entry.getCursor().findValue(column);
+        }
+        if (row == null || entry.getCursor().isUnreadable()) {
+            return false;
+        }
+        for (int column = Columns.FIRST_FIELDS; column < endColumn; column++) {
+            ColumnCursor value = copiedFields[column];
+            if (value != null) {
+                columns[column].addValue(ordinal, value.page, value.valueStart, value.valueEnd);
+            }
+        }
+        addOutlineAndRow(entry.outline, row);
+        return true;
+    }
+
+    /** Assigns the verbs since the last call to a mailbox. */
+    public void endMailbox(long mailboxId) {
+        if (ordinal > runOrdinal) {
+            runs.add(new Run(mailboxId, lastPosition, runOrdinal));
+        }
+        runOrdinal = ordinal;
+    }
+
+    ReplaySegment finishSegment(long endPosition) throws IOException {
         String fileName = ReplaySegment.formatFileName(startPosition, endPosition);
-        writeBlock();
-        blockOffsets.add(fileBytes);
-        writeBytes(ByteBuffer.wrap(SegmentIndex.encode(fileName, runs, blockOffsets)));
+        List<List<Page>> pages =
+                Arrays.stream(columns).map(ColumnWriter::finishColumn).toList();
+        appendBytes(ByteBuffer.wrap(SegmentIndex.encode(fileName, runs, pages, shapes)));
         Path path = Files.move(temporaryPath, temporaryPath.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
         return new ReplaySegment(path, startPosition, endPosition);
     }
 
-    private void endEntry(long position) {
-        lastPosition = position;
-        if (block.getSizeBytes() >= BLOCK_BYTES) {
-            try {
-                writeBlock();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+    private void addOutlineAndRow(VerbOutline verb, ByteRange row) {
+        int shapeIndex = indexesByShape.getOrDefault(verb.shape, -1);
+        if (shapeIndex < 0) {
+            shapeIndex = shapeBytes < MAX_SHAPE_BYTES ? addShape(verb.shape) : 0;
+        }
+        verb.encode(shapeIndex, startPosition, values[Columns.OUTLINES]);
+        flushValue(Columns.OUTLINES);
+        columns[SegmentEntry.getRowColumn(shapeIndex == 0 ? VerbShape.NONE : verb.shape)].addValue(
+                ordinal, row.getArray(), row.getStart(), row.getEnd());
+        lastPosition = verb.position;
+        ordinal++;
+    }
+
+    private int addShape(VerbShape shape) {
+        indexesByShape.put(shape, shapes.size());
+        shapes.add(shape.encode());
+        shapeBytes += shapes.getLast().length;
+        return shapes.size() - 1;
+    }
+
+    private void flushValue(int column) {
+        Encoder value = values[column];
+        if (value.getSizeBytes() > 0) {
+            columns[column].addValue(ordinal, value.build(), 0, value.getSizeBytes());
+            value.clear();
         }
     }
 
-    private void writeBlock() throws IOException {
-        blockOffsets.add(fileBytes);
-        writeBytes(BlockCodec.encodeBlock(block.build()));
-        block.clear();
-        if (fileBytes > MAX_FILE_BYTES) {
+    /** Returns the file offset of {@code bytes}. */
+    private int appendBytes(ByteBuffer bytes) {
+        int offset = fileBytes;
+        if (bytes.remaining() > MAX_FILE_BYTES - fileBytes) {
             throw new TooLargeException();
         }
-        if (fileBytes - syncedBytes > SYNC_INTERVAL_BYTES) {
-            channel.force(false);
-            syncedBytes = fileBytes;
+        try {
+            while (bytes.hasRemaining()) {
+                fileBytes += channel.write(bytes);
+            }
+            if (fileBytes - syncedBytes > SYNC_INTERVAL_BYTES) {
+                channel.force(false);
+                syncedBytes = fileBytes;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-    }
-
-    private void writeBytes(ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            fileBytes += channel.write(bytes);
-        }
+        return offset;
     }
 
     /** Deletes the file unless it is finished. */

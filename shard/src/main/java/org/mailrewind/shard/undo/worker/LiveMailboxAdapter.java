@@ -14,6 +14,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
+import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
@@ -22,6 +23,8 @@ import org.mailrewind.store.StoredMailbox;
 final class LiveMailboxAdapter implements ReplaySource {
     /** The work of reading one row, in bytes of history. */
     private static final int ROW_WORK_BYTES = 450;
+
+    private static final int IMAGE_WORK_BYTES = 48;
 
     /** Far more than an uploading client adds. It bounds the memory per email. */
     private static final int MAX_RECEIVED_FIELD_COUNT = 8;
@@ -65,10 +68,23 @@ final class LiveMailboxAdapter implements ReplaySource {
         RecordOutline outline = new RecordOutline();
         try (ReplayReader opened = new ReplayReader(mailbox, usesSegments)) {
             reader = opened;
-            opened.visitRecords(position, (bytes, start, end) -> {
-                workListener.accept(end - start);
-                recordListener.accept(outline.read(bytes, start, end));
-                visitor.accept(outline);
+            opened.visitRecords(position, new ReplayReader.RecordVisitor() {
+                @Override
+                public void visitRecord(byte[] bytes, int start, int end) {
+                    visitOutline(outline.read(bytes, start, end), end - start);
+                }
+
+                @Override
+                public boolean visitSummary(SummarizedRecord record) {
+                    visitOutline(outline.read(record), IMAGE_WORK_BYTES * (1 + record.getImageCount()));
+                    return true;
+                }
+
+                private void visitOutline(RecordOutline next, int workBytes) {
+                    workListener.accept(workBytes);
+                    recordListener.accept(next);
+                    visitor.accept(next);
+                }
             });
         } finally {
             reader = null;

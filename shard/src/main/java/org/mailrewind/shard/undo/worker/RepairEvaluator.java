@@ -33,6 +33,7 @@ import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.HeaderTests;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.ReplayReader;
@@ -41,6 +42,7 @@ import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.notice.EmailDescriptions;
 import org.mailrewind.store.segment.FieldSet;
+import org.mailrewind.store.segment.TestResults;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +74,12 @@ final class RepairEvaluator {
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
         ReplayFilter filter = plan.getFilter(undo);
         DecodingVersion version = plan.getDecodingVersion(undo);
+        TestResults results = version == HeaderTests.VERSION ? live.getReader().findTestResults() : null;
+        Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
+        // There is a residual only if neither script reads the mailbox. A detector may still save the read of a body.
+        if (residual != null && !residual.script().readsBody()) {
+            return runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY);
+        }
         Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
                         && hasAllFolders(delivery.getSiteVerdict(), folderExists)
@@ -84,7 +92,7 @@ final class RepairEvaluator {
                         > 0) {
             return delivery.getSiteVerdict();
         }
-        Program program = filter.getProgram();
+        Program program = residual != null ? residual : filter.getProgram();
 
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
         return adoptVerdict(

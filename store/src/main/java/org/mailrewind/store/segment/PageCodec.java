@@ -10,12 +10,12 @@ import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 
-/** The stored form of a block: a checksum of the rest, the original size, and the compressed entries. */
-final class BlockCodec {
+/** The stored form of a page: a checksum of the rest, the original size, and the compressed entries. */
+final class PageCodec {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final LZ4Factory LZ4 = loadLibrary();
 
-    private BlockCodec() {}
+    private PageCodec() {}
 
     /** lz4-java deletes its extracted library only at a normal exit, so this deletes the copies of earlier processes. */
     private static LZ4Factory loadLibrary() {
@@ -26,25 +26,26 @@ final class BlockCodec {
         return LZ4Factory.nativeInstance();
     }
 
-    static ByteBuffer encodeBlock(byte[] entries) {
+    static byte[] encodePage(byte[] entries) {
         LZ4Compressor compressor = LZ4.fastCompressor();
         byte[] stored = new byte[HEADER_BYTES + compressor.maxCompressedLength(entries.length)];
         int storedBytes = HEADER_BYTES + compressor.compress(entries, 0, entries.length, stored, HEADER_BYTES);
-        ByteBuffer block = ByteBuffer.wrap(stored, 0, storedBytes).putInt(Integer.BYTES, entries.length);
-        return block.putInt(0, computeChecksum(stored, storedBytes));
+        ByteBuffer page = ByteBuffer.wrap(stored, 0, storedBytes).putInt(Integer.BYTES, entries.length);
+        page.putInt(0, computeChecksum(stored, storedBytes));
+        return Arrays.copyOf(stored, storedBytes);
     }
 
-    /** Verifies the block at the start of {@code stored}, and returns the size of its entries. */
-    static int verifyBlock(byte[] stored, int storedBytes) throws IOException {
+    /** Verifies the page at the start of {@code stored}, and returns the size of its entries. */
+    static int verifyPage(byte[] stored, int storedBytes) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(stored);
         if (header.getInt(0) != computeChecksum(stored, storedBytes)) {
-            throw new IOException("a block has a wrong checksum");
+            throw new IOException("a page has a wrong checksum");
         }
         return header.getInt(Integer.BYTES);
     }
 
-    /** Writes the entries of a verified block to the start of {@code target}. */
-    static void decodeBlock(byte[] stored, int storedBytes, byte[] target) {
+    /** Writes the entries of a verified page to the start of {@code target}. */
+    static void decodePage(byte[] stored, int storedBytes, byte[] target) {
         LZ4.safeDecompressor().decompress(stored, HEADER_BYTES, storedBytes - HEADER_BYTES, target, 0);
     }
 
