@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The share of mail that reaches INBOX is a fifth below its daily mean. Check the filter in the console."
+      - alert: MailrewindIncident
+        expr: sum(mailrewind_incidents) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Verdicts, a scanner weight or users' moves into or out of Junk have changed. Run `mailrewind incident list`."
       - alert: MailrewindDeliveriesDeferred
         expr: sum(rate(mailrewind_smtp_deliveries_seconds_count{outcome=~"not_stored|unknown"}[5m]))
           > 0.01 * sum(rate(mailrewind_smtp_deliveries_seconds_count[5m]))

@@ -11,6 +11,7 @@ import org.mailrewind.admin.routes.Backend;
 import org.mailrewind.admin.routes.ClusterRoutes;
 import org.mailrewind.admin.routes.DeliveryRoutes;
 import org.mailrewind.admin.routes.FilterRoutes;
+import org.mailrewind.admin.routes.IncidentRoutes;
 import org.mailrewind.admin.routes.MailboxRoutes;
 import org.mailrewind.admin.routes.MigrationRoutes;
 import org.mailrewind.admin.routes.NodeRoutes;
@@ -47,6 +48,7 @@ public final class AdminServer implements Protocol {
         new OperationRoutes(backend).register(router);
         new FilterRoutes(backend).register(router);
         new ScriptRoutes(backend, hasRelay).register(router);
+        new IncidentRoutes(backend, hasScanner).register(router);
         new DeliveryRoutes(backend).register(router);
         new NoticeRoutes(backend).register(router);
         new UndoRoutes(backend, hasScanner, hasRelay).register(router);

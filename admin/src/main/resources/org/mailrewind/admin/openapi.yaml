@@ -411,6 +411,39 @@ paths:
                   counts:
                     type: array
                     items: {properties: {time: {type: string}, filter_version: {type: integer}, folder: {type: [string, "null"]}, count: {type: integer}}}
+  /api/v1/incidents:
+    get:
+      summary: Suspected faults of the filter and the scanner, newest first
+      parameters:
+        - {name: since, in: query, schema: {type: string, default: 24h}, description: "A time or a duration ago, at most 7 days"}
+        - {name: domain, in: query, schema: {type: string}, description: "Without it, the 100 busiest domains and the sum of all are examined"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  incidents:
+                    type: array
+                    items:
+                      properties:
+                        start: {type: string}
+                        end: {type: [string, "null"], description: When the fault stopped affecting new mail}
+                        cause: {type: string}
+                        to: {type: string, description: The rewind point}
+                        rescan_if: {type: string}
+                        command: {type: string}
+                        changes:
+                          type: array
+                          items:
+                            properties:
+                              time: {type: string}
+                              signal: {enum: [junk, other_folder, discarded, moved_out_of_junk, moved_into_junk, symbol_weight]}
+                              symbol: {type: string}
+                              domain: {type: [string, "null"], description: Null for all domains}
+                              before: {type: number, description: "A share from 0 to 1, or a weight"}
+                              after: {type: number}
   /api/v1/trace:
     get:
       summary: Find deliveries and what happened to them, newest first

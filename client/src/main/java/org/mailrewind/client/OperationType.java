@@ -68,6 +68,7 @@ public enum OperationType {
                     GET_HISTORY,
                     FIND_DELIVERIES,
                     GET_DELIVERY_COUNTS,
+                    GET_ACTIVITY,
                     TEST_FILTER,
                     TRACE_MESSAGES,
                     OPERATION_NOT_SET -> READ;

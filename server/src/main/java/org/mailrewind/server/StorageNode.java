@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.mailrewind.admin.AdminServer;
+import org.mailrewind.admin.routes.Backend;
+import org.mailrewind.admin.routes.IncidentMonitor;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.node.ClusterClock;
@@ -112,6 +114,8 @@ final class StorageNode {
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         agent.start();
         shards.startHashWrapping(PasswordHashes::wrapIfWeak);
+        context.register(
+                new IncidentMonitor(new Backend(agent, shardClient), agent::leadsCoordinator, context.registry));
         context.bindAdminPort(new AdminServer(
                 context.credentials.tokens(),
                 agent,

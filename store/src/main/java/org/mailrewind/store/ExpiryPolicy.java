@@ -30,7 +30,7 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
         long timeMs = new Decoder(key, 1).readOrdered();
         return switch (key[0]) {
             case Keys.TIME -> timeMs < shard.getHorizonMs();
-            case Keys.DELIVERY_COUNT -> timeMs + ShardReader.DELIVERY_BUCKET_MS <= shard.getHorizonMs();
+            case Keys.DELIVERY_COUNT, Keys.ACTIVITY -> timeMs + ShardReader.DELIVERY_BUCKET_MS <= shard.getHorizonMs();
             case Keys.SHARED_UPLOAD -> {
                 byte[] value = shard.rows.get(Family.META, key);
                 yield value != null && isUploadExpired(value);

@@ -13,6 +13,7 @@ public final class Keys {
     static final char LOST_CONTENT = 'L';
     static final char OUTBOX_QUEUE = 'O'; // milliseconds for a rejection or else zero, position, key of the entry
     static final char OUTBOX_SIZE = 'S';
+    static final char ACTIVITY = 'W'; // bucket start, domain
     static final char ACCOUNT = 'a'; // mailbox id
     static final char CLIENT = 'c'; // client id
     static final char DELIVERY_COUNT = 'd'; // bucket start, filter version, folder name

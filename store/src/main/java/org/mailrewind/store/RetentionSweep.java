@@ -78,7 +78,7 @@ public final class RetentionSweep {
         List<StoredAccount> next = shard.listAccounts(lastMailbox, 1);
         if (next.isEmpty()) {
             mailboxesDone = true;
-            for (char tag : new char[] {Keys.TIME, Keys.DELIVERY_COUNT}) {
+            for (char tag : new char[] {Keys.TIME, Keys.DELIVERY_COUNT, Keys.ACTIVITY}) {
                 ranges.add(new Range(null, META, Keys.of(tag, 0), Keys.of(tag, shard.getHorizonMs())));
             }
             ranges.add(new Range(null, META, Keys.of(Keys.SHARED_UPLOAD, 0), Keys.getEnd(Keys.SHARED_UPLOAD)));

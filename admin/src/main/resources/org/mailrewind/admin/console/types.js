@@ -22,6 +22,13 @@
 /** @typedef {{bucket_seconds: number, counts: (VerdictCount & {time: string})[]}} Deliveries */
 
 /**
+ * @typedef {{time: string, signal: string, symbol?: string, domain: string | null, before: number,
+ *   after: number}} IncidentChange
+ * @typedef {{start: string, end: string | null, cause: string, to: string, rescan_if?: string, command: string,
+ *   changes: IncidentChange[]}} Incident
+ */
+
+/**
  * @typedef {{version: number, time: string | null, actor: string | null, undo_id: string | null, active: boolean,
  *   verdicts: VerdictCount[]}} Filter
  */

@@ -22,6 +22,7 @@ import { button, createRegion, div, p, span } from "./dom.js";
 import { getDraft, setRewindPoint, updateDraft } from "./draft.js";
 import { fetchHistory, findPointTimeMs, listEvents } from "./events.js";
 import { formatDuration, formatTime } from "./format.js";
+import { renderIncidentCard } from "./incidents.js";
 import { getOpenUndo, state, watchState } from "./monitor.js";
 import { listSeries, renderShares } from "./verdicts.js";
 
@@ -100,6 +101,7 @@ class DeliveriesView {
         this.#chart.element,
         this.#pointRegion.element,
       ),
+      renderIncidentCard(),
       renderCard("Filter changes, operations and undos", null, this.#eventRegion.element),
     ];
   }

@@ -48,6 +48,7 @@ public final class RootCommand {
             FilterCommands.class,
             SieveCommands.class,
             SnapshotCommands.class,
+            IncidentCommands.class,
             UndoCommands.class,
             NoticeCommands.class,
             OperationCommands.class,

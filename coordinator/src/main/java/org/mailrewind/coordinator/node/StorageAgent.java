@@ -215,6 +215,10 @@ public final class StorageAgent implements AutoCloseable {
         return topology.getEpoch() > 0 && reconciler.areAllServing(topology);
     }
 
+    public boolean leadsCoordinator() {
+        return findLeaderState().isPresent();
+    }
+
     /** Returns this node's latest topology, whose epoch is zero until the cluster exists. */
     public Topology getTopology() {
         return topologyStore.get();

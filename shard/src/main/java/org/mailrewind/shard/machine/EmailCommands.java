@@ -139,6 +139,7 @@ public final class EmailCommands {
         boolean duplicate = recorded.getDuplicate();
         if (!duplicate) {
             shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
+            new ActivityCounter(log).countDelivery(recorded, emailId, summary.getMessageIdHash());
             for (OutgoingMail mail : command.getOutgoingMailList()) {
                 new OutboxCommands(log).queueMail(emailId, mail);
             }

@@ -107,6 +107,14 @@ record VerbLog(ShardWriter shard, MailboxWriter mailbox, ByteString clientAddres
             }
         }
         HistoryRecord record = mailbox.applyVerb(startRecord(verb), forwardedIds);
+        if ((verb.hasMove() || verb.hasCopy()) && verb.getMessagesCount() > 0) {
+            new ActivityCounter(this)
+                    .countTransfer(
+                            verb.getMessages(0).getObservedFolder(),
+                            verb.hasMove()
+                                    ? verb.getMove().getDestination()
+                                    : verb.getCopy().getDestination());
+        }
         if (mailbox.getLastCutover() != 0) {
             FollowUps.reportOverridden(shard, mailbox, record, selection);
         }

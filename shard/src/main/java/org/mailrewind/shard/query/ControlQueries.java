@@ -64,6 +64,7 @@ public final class ControlQueries {
             case FIND_DELIVERIES -> DeliverySearch.run(shard, request.getFindDeliveries(), request.getPage());
             case TRACE_MESSAGES -> TraceQuery.run(shard, request.getTraceMessages());
             case GET_DELIVERY_COUNTS -> getDeliveryCounts(shard, request.getGetDeliveryCounts());
+            case GET_ACTIVITY -> ActivityQuery.run(shard, request.getGetActivity(), request.getPage());
             case TEST_FILTER -> testFilter(shard, request.getTestFilter(), request.getPage());
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a known read");
         };

@@ -73,6 +73,7 @@ public final class ControlService {
                     FIND_DELIVERIES,
                     TRACE_MESSAGES,
                     GET_DELIVERY_COUNTS,
+                    GET_ACTIVITY,
                     TEST_FILTER -> scan(view -> ControlQueries.answer(view, request));
             case OPERATION_NOT_SET -> throw new IllegalArgumentException("the request has no known operation");
         };

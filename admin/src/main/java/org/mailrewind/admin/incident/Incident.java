@@ -1,0 +1,110 @@
+package org.mailrewind.admin.incident;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.ActivityKind;
+
+/** The changes that have one cause, oldest first. */
+public record Incident(Cause cause, List<Change> changes) {
+    /** The estimated time of a change in verdicts can differ from that of its cause by this much. */
+    private static final long VERDICT_TOLERANCE_MS = Duration.ofMinutes(30).toMillis();
+
+    /** Users correct a verdict when they next read their mail. */
+    private static final long MAX_CORRECTION_DELAY_MS = Duration.ofDays(1).toMillis();
+
+    /** Returns the incidents newest first. {@code previousDay} has the same domains as {@code activity}. */
+    public static List<Incident> findIncidents(Activity activity, Activity previousDay, List<Cause.Filter> filters) {
+        Map<Cause, List<Change>> changesByCause = new LinkedHashMap<>();
+        filters.forEach(filter -> changesByCause.put(filter, new ArrayList<>()));
+        activity.weights.values().stream()
+                .flatMap(buckets -> WeightDetector.findChanges(activity.timeline, buckets).stream())
+                .forEach(change -> changesByCause.put(new Cause.Symbol(change), new ArrayList<>(List.of(change))));
+        activity.counts.keySet().stream()
+                .flatMap(domain -> Stream.of(ActivityKind.values())
+                        .filter(kind -> kind != ActivityKind.INBOX)
+                        .flatMap(kind -> new ShareDetector(activity, previousDay, domain, kind).findChanges().stream()))
+                .sorted(Comparator.comparingLong(Change::startMs))
+                .forEachOrdered(change -> findCause(change, changesByCause)
+                        .ifPresent(cause -> changesByCause
+                                .computeIfAbsent(cause, _ -> new ArrayList<>())
+                                .add(change)));
+        return changesByCause.entrySet().stream()
+                .filter(entry -> !entry.getValue().isEmpty()
+                        && !(entry.getKey() instanceof Cause.Filter filter && filter.isRepair()))
+                .map(entry -> new Incident(entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparingLong(
+                                (Incident incident) -> incident.cause().timeMs())
+                        .reversed())
+                .toList();
+    }
+
+    /** Returns a time before the fault. */
+    public long getRewindTimeMs() {
+        return switch (cause) {
+            case Cause.Filter filter -> filter.timeMs();
+            case Cause.Symbol symbol -> symbol.change().startMs();
+            case Cause.Unknown _ ->
+                changes.stream()
+                        .map(Change.Share.class::cast)
+                        .mapToLong(change -> change.kind().isVerdict() || hasVerdictChange()
+                                ? change.safeStartMs()
+                                : change.safeStartMs() - MAX_CORRECTION_DELAY_MS / 4)
+                        .min()
+                        .orElseThrow();
+        };
+    }
+
+    /** Returns when the fault stopped misfiling new mail, or null. That repairs none of the earlier mail. */
+    public @Nullable Long findEndMs() {
+        if (cause instanceof Cause.Symbol symbol) {
+            return symbol.change().endMs();
+        }
+        if (changes.stream().allMatch(change -> change.endMs() != null)) {
+            return changes.stream()
+                    .map(change -> Objects.requireNonNull(change.endMs()))
+                    .max(Long::compare)
+                    .orElseThrow();
+        }
+        return cause instanceof Cause.Filter filter ? filter.replacedMs() : null;
+    }
+
+    private boolean hasVerdictChange() {
+        return changes.stream()
+                .anyMatch(change ->
+                        change instanceof Change.Share share && share.kind().isVerdict());
+    }
+
+    /** Prefers a known cause to an unknown one, then one that has other changes, and then the nearest in time. */
+    private static Optional<Cause> findCause(Change.Share change, Map<Cause, List<Change>> changesByCause) {
+        long maxDelayMs = change.kind().isVerdict() ? VERDICT_TOLERANCE_MS : MAX_CORRECTION_DELAY_MS;
+        return changesByCause.entrySet().stream()
+                .filter(entry -> entry.getKey().timeMs() >= change.safeStartMs() - maxDelayMs
+                        && entry.getKey().timeMs() <= change.startMs() + VERDICT_TOLERANCE_MS)
+                .filter(entry -> change.isSustained() || coincidesWith(change, entry.getKey()))
+                .min(Comparator.comparing(
+                                (Map.Entry<Cause, List<Change>> entry) -> entry.getKey() instanceof Cause.Unknown)
+                        .thenComparing(entry ->
+                                !change.kind().isVerdict() && entry.getValue().isEmpty())
+                        .thenComparingLong(entry -> getDistanceMs(change, entry.getKey())))
+                .map(Map.Entry::getKey)
+                .or(() -> change.isSustained() ? Optional.of(new Cause.Unknown(change.startMs())) : Optional.empty());
+    }
+
+    private static boolean coincidesWith(Change.Share change, Cause cause) {
+        return Math.abs(cause.timeMs() - change.startMs()) <= change.startMs() - change.safeStartMs();
+    }
+
+    /** A cause precedes its effect, so one that follows the estimated time counts as further away. */
+    private static long getDistanceMs(Change.Share change, Cause cause) {
+        long delayMs = change.startMs() - cause.timeMs();
+        return delayMs >= 0 ? delayMs : -2 * delayMs;
+    }
+}

@@ -1,0 +1,93 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.admin.incident.Cause;
+import org.mailrewind.admin.incident.Change;
+import org.mailrewind.admin.incident.Incident;
+import org.mailrewind.coordinator.state.Names;
+
+/** Lists suspected faults of the filter and the scanner, each with the undo that repairs it. */
+public record IncidentRoutes(Backend backend, boolean hasScanner) {
+    private static final Duration MAX_RANGE = Duration.ofDays(7);
+
+    public void register(Router router) {
+        router.addQuery("/incidents", this::listIncidents);
+    }
+
+    private JsonNode listIncidents(Request request) throws InterruptedException {
+        long nowMs = backend.getTimeMs();
+        long sinceMs =
+                Arguments.parseTimeMs("since", request.findParameter("since").orElse("24h"), nowMs);
+        if (sinceMs > nowMs || nowMs - sinceMs > MAX_RANGE.toMillis()) {
+            throw ApiException.invalid("since must lie within the last " + MAX_RANGE.toDays() + " days");
+        }
+        String domain = request.findParameter("domain")
+                .map(text -> text.strip().toLowerCase(Locale.ROOT))
+                .orElse(null);
+        return Json.createObject(
+                "incidents",
+                Json.toArray(new IncidentSurvey(backend).findIncidents(sinceMs, domain), this::describeIncident));
+    }
+
+    private ObjectNode describeIncident(Incident incident) {
+        String point = Names.formatTime(incident.getRewindTimeMs());
+        String repair = "--filter repaired.sieve";
+        ObjectNode json = Json.createObject()
+                .put("start", Names.formatTime(incident.cause().timeMs()))
+                .put("end", formatOptionalTime(incident.findEndMs()));
+        switch (incident.cause()) {
+            case Cause.Filter filter -> {
+                point = "filter:" + filter.version();
+                json.put("cause", "filter version " + filter.version() + " was activated");
+            }
+            case Cause.Symbol(Change.Weight change) -> {
+                String test = "header :contains \"X-Spamd-Result\" \"" + change.symbol() + "(\"";
+                repair = "--rescan-if '" + test + "'";
+                json.put("rescan_if", test)
+                        .put(
+                                "cause",
+                                "the weight of %s went from %s to %s"
+                                        .formatted(change.symbol(), change.before(), change.after()));
+            }
+            case Cause.Unknown _ -> {
+                repair = hasScanner ? "--rescan" : repair;
+                json.put("cause", "the scanner's rules or threshold changed, or the incoming mail did");
+            }
+        }
+        return json.put("to", point)
+                .put("command", "mailrewind undo run --to " + point + " " + repair)
+                .set("changes", Json.toArray(incident.changes(), IncidentRoutes::describeChange));
+    }
+
+    private static ObjectNode describeChange(Change change) {
+        ObjectNode json = Json.createObject();
+        switch (change) {
+            case Change.Share share ->
+                json.put("time", Names.formatTime(share.startMs()))
+                        .put("signal", share.kind().name().toLowerCase(Locale.ROOT))
+                        .put("domain", Json.toNullIfEmpty(share.domain()));
+            case Change.Weight weight ->
+                json.put("time", Names.formatTime(weight.firstSeenMs()))
+                        .put("signal", "symbol_weight")
+                        .put("symbol", weight.symbol())
+                        .putNull("domain");
+        }
+        return json.put("before", roundValue(change.before())).put("after", roundValue(change.after()));
+    }
+
+    private static double roundValue(double value) {
+        return Math.rint(value * 10_000) / 10_000;
+    }
+
+    private static @Nullable String formatOptionalTime(@Nullable Long timeMs) {
+        return timeMs == null ? null : Names.formatTime(timeMs);
+    }
+}
