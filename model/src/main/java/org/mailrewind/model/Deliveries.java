@@ -1,5 +1,9 @@
 package org.mailrewind.model;
 
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,12 +19,25 @@ public final class Deliveries {
     /** A folder that gets one message of a delivery. */
     public record Placement(String folder, FlagSet flags) {}
 
+    /** The verdicts with one permanent folder and no flags. Comparing shared instances takes no time. */
+    private static final Map<String, Verdict> PLAIN_VERDICTS = FolderNames.PERMANENT.stream()
+            .collect(Collectors.toMap(folder -> folder, folder -> Verdict.newBuilder().addTargets(Target.newBuilder().setFolder(folder)).build()));
+
     /** The verdict of a filter without actions. */
-    public static final Verdict KEEP = Verdict.newBuilder()
-            .addTargets(Target.newBuilder().setFolder(FolderNames.INBOX))
-            .build();
+    public static final Verdict KEEP = Objects.requireNonNull(findPlainVerdict(FolderNames.INBOX));
 
     private Deliveries() {}
+
+    /** Returns the shared verdict whose only target is {@code folder} without flags, or null unless that is permanent. */
+    public static @Nullable Verdict findPlainVerdict(String folder) {
+        return PLAIN_VERDICTS.get(folder);
+    }
+
+    /** Returns a shared instance that equals {@code verdict}, or else {@code verdict}. */
+    public static Verdict internVerdict(Verdict verdict) {
+        Verdict shared = verdict.getTargetsCount() == 0 ? Verdict.getDefaultInstance() : findPlainVerdict(verdict.getTargets(0).getFolder());
+        return shared != null && shared.equals(verdict) ? shared : verdict;
+    }
 
     /** A missing target folder means INBOX, unless any target names it with {@code :create}. */
     public static String resolveFolder(Target target, Verdict verdict, Predicate<String> folderExists) {

@@ -123,6 +123,11 @@ public final class RecordOutline {
         return this;
     }
 
+    /** Returns whether only the summary has been read, which few kinds of verb have. See {@link RecordSummary}. */
+    public boolean isSummarized() {
+        return unread != null;
+    }
+
     private void loadBytes() {
         if (unread != null) {
             unread.readRecord(this);

@@ -33,6 +33,9 @@ interface ValueSource {
     record HeaderAddresses(int slot, AddressPart part) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
+            if (evaluation.getHeaders().getFieldCount(slot) == 0) {
+ return toArray(null);
+ }
             ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
             if (address == null) {
                 List<ByteRange> values = new ArrayList<>();

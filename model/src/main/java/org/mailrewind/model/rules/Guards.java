@@ -100,17 +100,24 @@ final class Guards {
             return;
         }
         String home = guard.resolveHome();
-        Message message = family.listMessages().stream()
-                .min(Comparator.comparing(
-                                (Message candidate) -> !candidate.folder().equals(home))
-                        .thenComparing(Message::id))
-                .orElse(timeline.lastRemoved);
+        Message message = family.isEmpty() ? timeline.lastRemoved : findOldest(family, home);
         SavedImages.restoreImages(timeline, context);
         if (message != null && !family.hasKeptMessage()) {
             FlagSet clearedFlags = Flags.of(guard.hadSeenFlag() ? Flags.DELETED : Flags.DELETED | Flags.SEEN);
             family.putMessage(message.withFolder(home).withFlags(Flags.remove(message.flags(), clearedFlags)));
             context.reportEvent(message.id(), Event.RETURNED);
         }
+    }
+
+    /** Returns the oldest message in {@code preferredFolder}, or else the oldest. */
+    private static Message findOldest(Family family, String preferredFolder) {
+        List<Message> messages = family.listMessages();
+        for (Message message : messages) {
+            if (message.folder().equals(preferredFolder)) {
+                return message;
+            }
+        }
+        return messages.getFirst();
     }
 
     private static boolean isInboxOrHome(String folder, Guard guard) {

@@ -70,6 +70,8 @@ public final class Families {
             if (planned != null) {
                 followDelivery(delivery, planned);
             }
+        } else if (outline.isSummarized() && planner.ignoresSummarizedVerbs()) {
+            context.links.observeRecord(outline);
         } else {
             planner.planVerb(outline);
             observeVerb(outline, source);

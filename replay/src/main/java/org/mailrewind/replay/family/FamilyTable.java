@@ -1,5 +1,6 @@
 package org.mailrewind.replay.family;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -27,7 +28,7 @@ import org.mailrewind.replay.ReplaySource;
 /** A set of families that are replayed together. It gives each record to those that it concerns, and parses no other record. */
 final class FamilyTable {
     private final ReplayContext context;
-    private final Long2ObjectMap<FamilyReplay> familiesByEmail = new Long2ObjectOpenHashMap<>(4);
+    private final Long2ObjectMap<FamilyReplay> familiesByEmail = new Long2ObjectOpenHashMap<>(4, Hash.FAST_LOAD_FACTOR);
     private final List<FamilyRecord> parts = new ArrayList<>(0);
     private final LongConsumer partCreator = this::findPart;
     private final EditionIndex editions = new EditionIndex();
@@ -87,7 +88,9 @@ final class FamilyTable {
             return;
         }
         outline.visitEmailIds(partCreator);
-        listUnnamedFamilies(outline).forEach(this::getPart);
+        if (!outline.isSummarized()) {
+ listUnnamedFamilies(outline).forEach(this::getPart);
+ }
         if (!editions.isEmpty()
                 && outline.isDeletion()
                 && outline.testAnyKeptEmail(emailId -> editions.mayHaveEdition(emailId, source))) {

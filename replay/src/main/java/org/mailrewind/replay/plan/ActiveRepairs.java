@@ -29,6 +29,10 @@ final class ActiveRepairs {
         }
     }
 
+    boolean cancelsClients() {
+        return inForce.stream().anyMatch(bounded -> !bounded.repair().cancelledClients().isEmpty());
+    }
+
     boolean isReverted(long undo) {
         return revertedUndos.contains(undo);
     }

@@ -111,12 +111,6 @@ public final class Plan {
             return true;
         }
         long position = outline.getPosition();
-        if (!hasHadOtherFolders
-                && !outline.hasLayoutEvents()
-                && (outline.getAction() == Verb.ActionCase.COPY || outline.getAction() == Verb.ActionCase.MOVE)) {
-            // The destination exists live, and therefore in this plan.
-            return false;
-        }
         switch (outline.getAction()) {
             case APPEND, COPY, MOVE, CREATE_FOLDER -> folders.setExistence(outline.readActionFolder(), true, position);
             case RENAME_FOLDER -> {

@@ -48,6 +48,7 @@ public final class Planner {
     private final @Nullable Plan oldPlan;
 
     private final Differences differences;
+    private final boolean cancelsClients;
 
     /** The folders that the current record has created or removed on any timeline. */
     private final List<String> changedFolders = new ArrayList<>(0);
@@ -82,6 +83,12 @@ public final class Planner {
         repairs.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         newPlan = new Plan(
                 new ActiveRepairs(repairs), newFilter, live, spans, plan.getStartPosition(), changedFolders::add);
+        cancelsClients = newPlan.repairs.cancelsClients() || getOldPlan().repairs.cancelsClients();
+    }
+
+    /** Returns whether {@link #planVerb} would change nothing for a {@linkplain RecordOutline#isSummarized summarized} verb. */
+    public boolean ignoresSummarizedVerbs() {
+        return !cancelsClients && !newPlan.hasHadOtherFolders() && !getOldPlan().hasHadOtherFolders();
     }
 
     /** Plans the next record, a Deliver. Returns null for the great majority, whose email needs no replay. */
@@ -246,11 +253,15 @@ public final class Planner {
 
     /** The order of the placements can decide their ordinals. */
     private static boolean createSameMessages(List<Placement> first, List<Placement> second) {
-        return haveSamePlacements(first, second)
-                && IntStream.range(0, first.size())
-                        .allMatch(index -> first.get(index)
-                                .folder()
-                                .equals(second.get(index).folder()));
+        if (first.size() != second.size()) {
+            return false;
+        }
+        for (int index = 0; index < first.size(); index++) {
+            if (!first.get(index).folder().equals(second.get(index).folder())) {
+                return false;
+            }
+        }
+        return haveSamePlacements(first, second);
     }
 
     private static boolean haveSamePlacements(List<Placement> first, List<Placement> second) {

@@ -209,6 +209,14 @@ public final class FilterEvaluator {
     }
 
     static Verdict toVerdict(List<SieveTarget> targets) {
+        if (targets.isEmpty()) {
+            return Verdict.getDefaultInstance();
+        }
+        SieveTarget first = targets.getFirst();
+        Verdict plain = targets.size() == 1 && first.flags().isEmpty() && !first.create() ? Deliveries.findPlainVerdict(first.folder()) : null;
+        if (plain != null) {
+            return plain;
+        }
         Verdict.Builder verdict = Verdict.newBuilder();
         for (SieveTarget sieveTarget : targets) {
             Target.Builder target =

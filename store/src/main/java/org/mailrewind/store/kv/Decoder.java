@@ -60,7 +60,12 @@ public final class Decoder {
     }
 
     public int readInt() {
-        return Math.toIntExact(readVarint());
+        byte first = bytes[offset];
+        if (first < 0) {
+            return Math.toIntExact(readVarint());
+        }
+        offset++;
+        return first;
     }
 
     public long readSigned() {

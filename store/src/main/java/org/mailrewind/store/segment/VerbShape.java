@@ -1,5 +1,6 @@
 package org.mailrewind.store.segment;
 
+import org.mailrewind.model.Deliveries;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Verb;
@@ -41,7 +42,7 @@ record VerbShape(@Nullable RecordSummary summary, @Nullable TestResults testResu
         boolean isDeletion = in.readBoolean();
         long filterVersion = in.readVarint();
         int folderCount = in.readInt();
-        Verdict verdict = in.readMessage(Verdict.parser());
+        Verdict verdict = Deliveries.internVerdict(in.readMessage(Verdict.parser()));
         return new VerbShape(
                 new RecordSummary(action, lastUndo, isDeletion, verdict, filterVersion, folderCount), results);
     }

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.state;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ public final class ShardPlan {
     private final ReplayPlan replayPlan;
     private final Map<Long, SieveScript> filtersByVersion = new ConcurrentHashMap<>();
     private final Map<Long, Boolean> readsMailboxByVersion = new ConcurrentHashMap<>();
-    private final Map<Long, ResolvedRepair> repairsByUndo = new HashMap<>();
+    private final Long2ObjectMap<ResolvedRepair> repairsByUndo = new Long2ObjectOpenHashMap<>();
     private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
 
     private final boolean usesShortcuts;

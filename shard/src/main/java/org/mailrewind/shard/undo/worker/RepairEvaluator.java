@@ -54,12 +54,15 @@ final class RepairEvaluator {
         throw new IllegalStateException("a script without a body test has read a body");
     };
 
+    private record CompiledRepair(long undo, ReplayFilter filter, DecodingVersion version) {}
+
     private final ShardPlan plan;
     private final StoredMailbox mailbox;
     private final LiveMailboxAdapter live;
     private final RepairedIds repairedIds;
 
     private final LongFunction<String> readFilterSource;
+    private @Nullable CompiledRepair lastRepair;
     private long searchedBytes;
 
     RepairEvaluator(ShardPlan plan, LiveMailboxAdapter live, RepairedIds repairedIds) {
@@ -72,8 +75,11 @@ final class RepairEvaluator {
 
     /** Returns the verdict of the filter of {@code undo}. */
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-        ReplayFilter filter = plan.getFilter(undo);
-        DecodingVersion version = plan.getDecodingVersion(undo);
+        if (lastRepair == null || lastRepair.undo() != undo) {
+            lastRepair = new CompiledRepair(undo, plan.getFilter(undo), plan.getDecodingVersion(undo));
+        }
+        ReplayFilter filter = lastRepair.filter();
+        DecodingVersion version = lastRepair.version();
         TestResults results = version == HeaderTests.VERSION ? live.getReader().findTestResults() : null;
         Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
         // There is a residual only if neither script reads the mailbox. A detector may still save the read of a body.

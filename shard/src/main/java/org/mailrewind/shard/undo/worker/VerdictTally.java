@@ -26,9 +26,12 @@ final class VerdictTally {
     private final List<Row> rows = new ArrayList<>();
 
     void add(Verdict oldVerdict, Verdict newVerdict, Predicate<String> folderExists) {
-        Row row = findRow(
-                FilterEvaluator.predictFirstFolder(oldVerdict, folderExists),
-                FilterEvaluator.predictFirstFolder(newVerdict, folderExists));
+        String oldFolder = predictFirstFolder(oldVerdict, folderExists);
+        if (oldVerdict.equals(newVerdict)) {
+            findRow(oldFolder, oldFolder).count++;
+            return;
+        }
+        Row row = findRow(oldFolder, predictFirstFolder(newVerdict, folderExists));
         row.count++;
         if (row.oldFolder.equals(row.newFolder) && FilterEvaluator.differsBeyondFirstFolder(oldVerdict, newVerdict)) {
             row.partlyChangedCount++;
@@ -46,8 +49,14 @@ final class VerdictTally {
         }
     }
 
+    private static String predictFirstFolder(Verdict verdict, Predicate<String> folderExists) {
+        String folder = FilterEvaluator.getFirstFolder(verdict);
+        return FolderNames.isPermanent(folder) ? folder : FilterEvaluator.predictFirstFolder(verdict, folderExists);
+    }
+
     private Row findRow(String oldFolder, String newFolder) {
-        for (Row row : rows) {
+        for (int index = 0; index < rows.size(); index++) {
+ Row row = rows.get(index);
             if (row.oldFolder.equals(oldFolder) && row.newFolder.equals(newFolder)) {
                 return row;
             }
