@@ -1,12 +1,12 @@
 package org.mailrewind.model;
 
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.Target;
@@ -21,7 +21,11 @@ public final class Deliveries {
 
     /** The verdicts with one permanent folder and no flags. Comparing shared instances takes no time. */
     private static final Map<String, Verdict> PLAIN_VERDICTS = FolderNames.PERMANENT.stream()
-            .collect(Collectors.toMap(folder -> folder, folder -> Verdict.newBuilder().addTargets(Target.newBuilder().setFolder(folder)).build()));
+            .collect(Collectors.toMap(
+                    folder -> folder,
+                    folder -> Verdict.newBuilder()
+                            .addTargets(Target.newBuilder().setFolder(folder))
+                            .build()));
 
     /** The verdict of a filter without actions. */
     public static final Verdict KEEP = Objects.requireNonNull(findPlainVerdict(FolderNames.INBOX));
@@ -35,7 +39,9 @@ public final class Deliveries {
 
     /** Returns a shared instance that equals {@code verdict}, or else {@code verdict}. */
     public static Verdict internVerdict(Verdict verdict) {
-        Verdict shared = verdict.getTargetsCount() == 0 ? Verdict.getDefaultInstance() : findPlainVerdict(verdict.getTargets(0).getFolder());
+        Verdict shared = verdict.getTargetsCount() == 0
+                ? Verdict.getDefaultInstance()
+                : findPlainVerdict(verdict.getTargets(0).getFolder());
         return shared != null && shared.equals(verdict) ? shared : verdict;
     }
 

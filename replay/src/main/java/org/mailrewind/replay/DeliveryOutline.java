@@ -10,8 +10,8 @@ import org.mailrewind.model.proto.Verdict;
 
 /** The {@link Deliver} of a {@link RecordOutline}'s current record, parsed only as far as it is used. */
 public final class DeliveryOutline {
-    private static final DecodingCache<Verdict> VERDICTS =
-            new DecodingCache<>(bytes -> Deliveries.internVerdict(FieldScanner.parseMessage(Verdict.parser(), bytes, 0, bytes.length)));
+    private static final DecodingCache<Verdict> VERDICTS = new DecodingCache<>(
+            bytes -> Deliveries.internVerdict(FieldScanner.parseMessage(Verdict.parser(), bytes, 0, bytes.length)));
 
     private static final DecodingCache<UserFilterRun> USER_FILTER_RUNS =
             new DecodingCache<>(bytes -> FieldScanner.parseMessage(UserFilterRun.parser(), bytes, 0, bytes.length));

@@ -81,15 +81,17 @@ final class ActionList {
             return createErrorResult("the script files into more than " + SieveScript.MAX_TARGET_COUNT + " folders");
         }
         for (int index = 0; index < targets.size(); index++) {
-        if (hasExcessKeywords(targets.get(index))) {
-            return createErrorResult("the script sets more than " + Flags.MAX_KEYWORD_COUNT + " keywords");
-        }}
+            if (hasExcessKeywords(targets.get(index))) {
+                return createErrorResult("the script sets more than " + Flags.MAX_KEYWORD_COUNT + " keywords");
+            }
+        }
         if (targets.size() + outboundActions.size() > 1
                 && outboundActions.stream().anyMatch(OutboundAction.Reject.class::isInstance)) {
             // RFC 5429 2.4
             return createErrorResult("'reject' conflicts with keep, fileinto, redirect and vacation");
         }
-        return new ScriptResult(targets.size() == 1 ? List.of(targets.getFirst()) : List.copyOf(targets), outboundActions, null);
+        return new ScriptResult(
+                targets.size() == 1 ? List.of(targets.getFirst()) : List.copyOf(targets), outboundActions, null);
     }
 
     private static boolean hasExcessKeywords(SieveTarget target) {

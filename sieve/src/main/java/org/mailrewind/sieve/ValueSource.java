@@ -34,8 +34,8 @@ interface ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             if (evaluation.getHeaders().getFieldCount(slot) == 0) {
- return toArray(null);
- }
+                return toArray(null);
+            }
             ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
             if (address == null) {
                 List<ByteRange> values = new ArrayList<>();

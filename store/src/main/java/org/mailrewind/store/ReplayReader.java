@@ -14,10 +14,11 @@ import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.segment.ContentKeys;
 import org.mailrewind.store.segment.FieldSet;
-import org.mailrewind.store.segment.MessageIdHashes;
 import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentReader;
+import org.mailrewind.store.segment.SegmentWriter;
 import org.mailrewind.store.segment.TestResults;
 
 /** Reads one mailbox's history, and the emails that it delivers, for a replay. One thread uses an instance. */
@@ -77,7 +78,7 @@ public final class ReplayReader implements AutoCloseable {
     private final @Nullable ViewSegments segments;
     private final HistoryRange history;
     private @Nullable EmailReader bodies;
-    private MessageIdHashes messageIdHashes = new MessageIdHashes();
+    private final ContentKeys contentKeys = new ContentKeys();
 
     // Of the current record.
     private @Nullable SegmentEntry entry;
@@ -93,13 +94,12 @@ public final class ReplayReader implements AutoCloseable {
 
     /** Visits the records after {@code position}, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
-        messageIdHashes = new MessageIdHashes();
         SummarizedEntry summarized = new SummarizedEntry();
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
             @Override
             public void visitEntry(SegmentEntry next) {
                 entry = next;
-                messageIdHashes.addEntry(next);
+                contentKeys.addEntry(next);
                 row = null;
                 header = null;
                 if (next.getSummary() == null || !visitor.visitSummary(summarized)) {
@@ -165,9 +165,21 @@ public final class ReplayReader implements AutoCloseable {
         }
     }
 
-    /** Returns the Message-ID hash of an email that a visited record delivered, or zero if that would take a read. */
+    /** Returns the keys of emails that the visited records have created. They outlive this reader. */
+    public ContentKeys getContentKeys() {
+        return contentKeys;
+    }
+
+    /** Returns the Message-ID hash of an email whose kept message the current record deletes, or zero if that would take a read. */
     public long findMessageIdHash(EmailId id) {
-        return messageIdHashes.findHash(id.value());
+        for (int index = 0;
+                entry != null && index < Math.min(entry.getImageCount(), SegmentWriter.MAX_HASHED_IMAGE_COUNT);
+                index++) {
+            if (entry.getEmailId(index) == id.value()) {
+                return entry.getMessageIdHash(index);
+            }
+        }
+        return 0;
     }
 
     /** Returns the UID of the only message that the current record, a delivery, has created. */

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -20,11 +19,12 @@ import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentPlanner;
 import org.mailrewind.store.segment.SegmentReader;
 import org.mailrewind.store.segment.SegmentWriter;
+import org.mailrewind.store.segment.SegmentWriter.EmailMetadata;
 
 /** Brings a replica's replay segments up to date with a view. New verbs, merges and rebuilds take the same path. */
 public final class SegmentBuilder {
-    /** An undo reads older history from the rows. */
-    private static final Duration MAX_AGE = Duration.ofHours(24);
+    /** No segment is built for this oldest fraction of the retention window. */
+    private static final int HORIZON_MARGIN_DIVISOR = 8;
 
     private static final int ACCOUNT_PAGE_SIZE = 1024;
 
@@ -51,12 +51,12 @@ public final class SegmentBuilder {
         if (segments == null || !view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             return false;
         }
-        long oldestMs = Math.max(view.getHorizonMs(), view.getTimeMs() - MAX_AGE.toMillis());
         // A segment near the horizon would expire, and be built again, at each advance.
-        long startMs = Math.max(oldestMs, view.getHorizonMs() == 0 ? 0 : (view.getHorizonMs() + view.getTimeMs()) / 2);
+        long startMs = view.getHorizonMs() == 0
+                ? 0
+                : view.getHorizonMs() + (view.getTimeMs() - view.getHorizonMs()) / HORIZON_MARGIN_DIVISOR;
         SegmentPlanner.Bounds bounds = new SegmentPlanner.Bounds(
                 view.getHorizonPosition(),
-                view.getPositionBefore(oldestMs),
                 Math.max(
                         Math.max(view.getHorizonPosition(), view.getLastGapEndPosition()),
                         view.getPositionBefore(startMs)),
@@ -126,23 +126,29 @@ public final class SegmentBuilder {
         boolean isStaged = HistoryTable.readPreamble(in) != 0;
         long position = record.read(row, in.getOffset(), row.length).getPosition();
         if (!isStaged && record.getAction() != Verb.ActionCase.DELIVER) {
-            writer.addVerb(record, row);
+            writer.addVerb(record, row, emailId -> findEmail(mailbox, emailId));
             return;
         }
         EmailId id = new EmailId(position);
         byte[] header = isStaged || record.readDelivery().isRepeat()
                 ? Keys.EMPTY_VALUE
                 : ByteString.copyFrom(history.readHeader(id).duplicate()).toByteArray();
-        if (!SegmentWriter.canStoreHeader(header)) {
+        EmailMetadata email = SegmentWriter.canStoreHeader(header) ? findEmail(mailbox, position) : null;
+        // A salvage can have replaced the email, and then its size differs from the record's.
+        if (email == null
+                || email.headerSizeBytes() != header.length
+                || email.sizeBytes() != record.readDelivery().getSizeBytes()) {
             writer.addRow(position, row);
             return;
         }
-        StoredEmail email = mailbox == null ? null : mailbox.getEmails().find(id);
         writer.addDelivery(
-                record,
-                row,
-                header,
-                email == null ? 0 : email.messageIdHash(),
-                tester.computeResults(record.readDelivery(), header));
+                record, row, header, email.messageIdHash(), tester.computeResults(record.readDelivery(), header));
+    }
+
+    private static @Nullable EmailMetadata findEmail(@Nullable StoredMailbox mailbox, long emailId) {
+        StoredEmail email = mailbox == null ? null : mailbox.getEmails().find(new EmailId(emailId));
+        return email == null
+                ? null
+                : new EmailMetadata(email.sizeBytes(), email.headerSizeBytes(), email.messageIdHash());
     }
 }

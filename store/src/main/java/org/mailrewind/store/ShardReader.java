@@ -21,6 +21,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticeRoot;
 import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.store.kv.AdjacentRows;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -324,6 +325,20 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     }
 
     /** Finds a mailbox's account or an alias. */
+    /** Like {@link #findAccount} for each id, and faster if they ascend. It omits missing accounts. */
+    public Map<MailboxId, StoredAccount> findAccounts(List<MailboxId> ids) {
+        List<byte @Nullable []> values = AdjacentRows.getAll(
+                rows, META, ids.stream().map(id -> Keys.of(Keys.ACCOUNT, id)).toList());
+        Map<MailboxId, StoredAccount> accounts = HashMap.newHashMap(ids.size());
+        for (int index = 0; index < ids.size(); index++) {
+            byte[] value = values.get(index);
+            if (value != null) {
+                accounts.put(ids.get(index), StoredAccount.decode(ids.get(index), value));
+            }
+        }
+        return accounts;
+    }
+
     public @Nullable StoredAccount findAccount(MailboxId id) {
         byte[] value = rows.get(META, Keys.of(Keys.ACCOUNT, id));
         return value == null ? null : StoredAccount.decode(id, value);

@@ -1,6 +1,5 @@
 package org.mailrewind.model.rules;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -89,8 +89,8 @@ final class FamilyTable {
         }
         outline.visitEmailIds(partCreator);
         if (!outline.isSummarized()) {
- listUnnamedFamilies(outline).forEach(this::getPart);
- }
+            listUnnamedFamilies(outline).forEach(this::getPart);
+        }
         if (!editions.isEmpty()
                 && outline.isDeletion()
                 && outline.testAnyKeptEmail(emailId -> editions.mayHaveEdition(emailId, source))) {

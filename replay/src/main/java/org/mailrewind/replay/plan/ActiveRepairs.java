@@ -30,7 +30,8 @@ final class ActiveRepairs {
     }
 
     boolean cancelsClients() {
-        return inForce.stream().anyMatch(bounded -> !bounded.repair().cancelledClients().isEmpty());
+        return inForce.stream()
+                .anyMatch(bounded -> !bounded.repair().cancelledClients().isEmpty());
     }
 
     boolean isReverted(long undo) {

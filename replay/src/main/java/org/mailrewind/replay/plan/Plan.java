@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.RenameFolder;
 import org.mailrewind.model.proto.Subscribe;
-import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RecordOutline;

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.Deliveries.Placement;
@@ -83,7 +82,8 @@ public final class Planner {
         repairs.add(new BoundedRepair(plan.getOpenRepair(), Long.MAX_VALUE));
         newPlan = new Plan(
                 new ActiveRepairs(repairs), newFilter, live, spans, plan.getStartPosition(), changedFolders::add);
-        cancelsClients = newPlan.repairs.cancelsClients() || getOldPlan().repairs.cancelsClients();
+        cancelsClients =
+                newPlan.repairs.cancelsClients() || getOldPlan().repairs.cancelsClients();
     }
 
     /** Returns whether {@link #planVerb} would change nothing for a {@linkplain RecordOutline#isSummarized summarized} verb. */

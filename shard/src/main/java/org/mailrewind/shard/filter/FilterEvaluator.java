@@ -213,7 +213,9 @@ public final class FilterEvaluator {
             return Verdict.getDefaultInstance();
         }
         SieveTarget first = targets.getFirst();
-        Verdict plain = targets.size() == 1 && first.flags().isEmpty() && !first.create() ? Deliveries.findPlainVerdict(first.folder()) : null;
+        Verdict plain = targets.size() == 1 && first.flags().isEmpty() && !first.create()
+                ? Deliveries.findPlainVerdict(first.folder())
+                : null;
         if (plain != null) {
             return plain;
         }

@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplaySegmentUpdater implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final int MIN_VERB_COUNT = 512;
-    private static final long MAX_BYTES_PER_REPLICA = 1L << 30;
 
     /** With less free space than this, a node keeps no segments. */
     private static final long RESERVED_BYTES = 2L << 30;
@@ -68,7 +67,7 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
         // All segments together take at most three quarters of the space that nothing else needs.
         long shareBytes = 3 * (directory.toFile().getUsableSpace() - RESERVED_BYTES) / Math.max(1, replicas.size());
         try (ShardView view = replica.openBulkView()) {
-            return SegmentBuilder.updateSegments(view, MIN_VERB_COUNT, Math.min(shareBytes, MAX_BYTES_PER_REPLICA));
+            return SegmentBuilder.updateSegments(view, MIN_VERB_COUNT, shareBytes);
         } catch (IOException | RuntimeException e) {
             boolean isClosed =
                     e instanceof StorageException failure && failure.getKind() == StorageException.Kind.CLOSED;

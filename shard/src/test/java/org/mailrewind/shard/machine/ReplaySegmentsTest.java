@@ -84,7 +84,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-40.replay4");
+        assertThat(listSegmentNames()).containsExactly("0-40.replay5");
         assertThat(readRecordsAndSubjects()).startsWith(expected.toArray(String[]::new));
     }
 
@@ -98,7 +98,7 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(readRecordsAndSubjects()).isEqualTo(expected);
-        assertThat(listSegmentNames()).containsExactly("0-700.replay4");
+        assertThat(listSegmentNames()).containsExactly("0-700.replay5");
     }
 
     @Test
@@ -122,7 +122,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay4", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay5", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -141,7 +141,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay4");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay5");
     }
 
     @Test
@@ -156,14 +156,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactly("15-25.replay4");
+        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay5", "15-25.replay5");
     }
 
     @Test
-    void deletesSegmentsAfterADay() throws IOException {
+    void keepsSegmentsForTheWholeWindow() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("10-20.replay4", "20-30.replay4");
+        assertThat(listSegmentNames()).containsExactly("0-10.replay5", "10-20.replay5", "20-30.replay5");
     }
 
     @Test
@@ -172,7 +172,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         shard.updateSegments(Files.size(shard.listSegmentFiles().getLast()));
         shard.updateSegments(Long.MAX_VALUE);
-        assertThat(listSegmentNames()).containsExactly("20-30.replay4");
+        assertThat(listSegmentNames()).containsExactly("20-30.replay5");
 
         shard.deliverMany(10, "INBOX");
         shard.updateSegments(0);

@@ -8,7 +8,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +39,7 @@ class CappedHeapTest {
     private static final String SMALL_ADDRESS = "small@example.org";
     private static final String OTHER_CLIENT = "198.51.100.99";
     private static final int PAGE_SIZE = 256;
+    private static final int DELIVERY_BATCH_SIZE = 128;
 
     /** So many messages with 64 KiB of keywords fit one command. */
     private static final int KEYWORD_PAGE_SIZE = 8;
@@ -44,6 +47,7 @@ class CappedHeapTest {
     enum Case {
         INSPECTION_OF_A_LONG_HISTORY,
         OVERSIZED_MAILBOX,
+        LARGEST_DOCUMENTED_MAILBOX,
         READS_OF_A_LARGE_CUTOVER,
         DISTINCT_KEYWORDS,
         LONG_FOLDER_HISTORY,
@@ -70,6 +74,7 @@ class CappedHeapTest {
             switch (Case.valueOf(arguments[0])) {
                 case INSPECTION_OF_A_LONG_HISTORY -> inspectLongHistory(shard);
                 case OVERSIZED_MAILBOX -> undoOversizedMailbox(shard);
+                case LARGEST_DOCUMENTED_MAILBOX -> undoLargestMailbox(shard);
                 case READS_OF_A_LARGE_CUTOVER -> readLargeCutover(shard);
                 case DISTINCT_KEYWORDS -> undoDistinctKeywords(shard);
                 case LONG_FOLDER_HISTORY -> undoLongFolderHistory(shard);
@@ -120,6 +125,24 @@ class CappedHeapTest {
         assertThat(undo.runStep(UndoStep.UNDO_STEP_REPLAY).getDone()).isTrue();
         assertThat(undo.runStep(UndoStep.UNDO_STEP_COMMIT).getTotals().getChanges())
                 .isEqualTo(1);
+    }
+
+    /** Two million changes for a heap of 8 GiB, and proportionally fewer for a smaller one. */
+    private static void undoLargestMailbox(EmbeddedShard shard) {
+        long deliveryCount = 2_000_000L * Runtime.getRuntime().maxMemory() / (8L << 30);
+        for (long start = 0; start < deliveryCount; start += DELIVERY_BATCH_SIZE) {
+            LongStream.range(start, Math.min(deliveryCount, start + DELIVERY_BATCH_SIZE))
+                    .mapToObj(index -> shard.call(
+                            Requests.deliver(index + "-a-subject-with-as-many-characters-as-those-of-real-mail")
+                                    .build()))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        UndoRunner undo = new UndoRunner(shard);
+
+        assertThat(undo.runStep(UndoStep.UNDO_STEP_REPLAY).getErrorsList()).isEmpty();
+        assertThat(undo.runStep(UndoStep.UNDO_STEP_COMMIT).getTotals().getChanges())
+                .isGreaterThan(deliveryCount);
     }
 
     /** The cutover removes 1,024 messages with 64 KiB of keywords each. */

@@ -40,17 +40,17 @@ public final class SegmentEntry {
 
     /** Returns the size of the whole header block, or zero if the entry has none. */
     public int getHeaderSizeBytes() {
-        return outline.headerSizeBytes;
+        return outline.hasFields ? outline.headerSizeBytes : 0;
     }
 
-    /** Returns the size of the email, or zero if the entry has no header. */
+    /** Returns the size of the email that the verb creates, or zero. */
     public int getSizeBytes() {
         return outline.sizeBytes;
     }
 
-    /** Returns zero if the entry has no header, or that has no Message-ID. */
-    long getMessageIdHash() {
-        return outline.messageIdHash;
+    /** Returns the Message-ID hash of an image's email if the verb deletes its kept message, or else zero. */
+    public long getMessageIdHash(int imageIndex) {
+        return outline.imageHashes[imageIndex];
     }
 
     /** Returns zero for a delivery. The images are complete only if the entry has a summary. */
@@ -81,7 +81,7 @@ public final class SegmentEntry {
      * fields with one name keep their order.
      */
     public @Nullable ByteBuffer findHeaderFields(FieldSet fields) {
-        if (outline.headerSizeBytes == 0 || !fields.isStored) {
+        if (!outline.hasFields || !fields.isStored) {
             return null;
         }
         fieldBuffer = SegmentCursor.ensureCapacity(fieldBuffer, outline.headerSizeBytes);

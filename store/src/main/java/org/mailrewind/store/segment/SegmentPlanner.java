@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which segment a replica builds next, and which it deletes. Thread-safe. */
 public final class SegmentPlanner {
-    static final int MAX_SEGMENT_COUNT = 128;
+    static final int MAX_SEGMENT_COUNT = 512;
     private static final long MAX_VERBS_PER_SEGMENT = 1 << 18;
 
     /** A segment is merged once its successors hold this many times its verbs, so it grows fourfold per rewrite. */
@@ -24,17 +24,11 @@ public final class SegmentPlanner {
      * What a replica should hold at present.
      *
      * @param horizonPosition no segment may hold this position or an earlier one, whose rows are being deleted
-     * @param oldestPosition a segment that ends here or earlier is no longer worth its space
      * @param startPosition missing segments are built for the positions after this one up to {@code endPosition}
      * @param minVerbCount fewer new verbs than this are left to {@link RecentVerbs}
      */
     public record Bounds(
-            long horizonPosition,
-            long oldestPosition,
-            long startPosition,
-            long endPosition,
-            int minVerbCount,
-            long maxSizeBytes) {}
+            long horizonPosition, long startPosition, long endPosition, int minVerbCount, long maxSizeBytes) {}
 
     private record Range(long after, long last) {}
 
@@ -50,8 +44,7 @@ public final class SegmentPlanner {
 
     /** Deletes the segments that violate {@code bounds}, oldest first. */
     public synchronized void deleteExcessSegments(Bounds bounds) {
-        segments.deleteSegments(segment ->
-                segment.startPosition < bounds.horizonPosition() || segment.endPosition <= bounds.oldestPosition());
+        segments.deleteSegments(segment -> segment.startPosition < bounds.horizonPosition());
         List<ReplaySegment> newestFirst = segments.listSegments().reversed();
         long sizeBytes = 0;
         for (int index = 0; index < newestFirst.size(); index++) {

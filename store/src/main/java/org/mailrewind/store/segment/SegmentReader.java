@@ -1,7 +1,9 @@
 package org.mailrewind.store.segment;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads mailboxes from the segments that existed when it was opened. Ascending mailbox ids make the reads sequential.
@@ -17,22 +19,27 @@ public final class SegmentReader implements AutoCloseable {
         void visitGap(long after, long last);
     }
 
-    private final List<SegmentCursor> cursors = new ArrayList<>();
+    private final ReplaySegments files;
+    private final List<ReplaySegment> segments;
+    private final @Nullable SegmentCursor[] cursors;
     private final SegmentEntry entry = new SegmentEntry();
 
-    SegmentReader(ReplaySegments segments) {
-        for (ReplaySegment segment : segments.listSegments()) {
-            cursors.add(new SegmentCursor(segments, segment));
-        }
+    SegmentReader(ReplaySegments files) {
+        this.files = files;
+        segments = files.listSegments();
+        cursors = new SegmentCursor[segments.size()];
     }
 
     /** Visits the mailbox's verbs after {@code after} up to {@code last}. */
     public void visitRange(long mailboxId, long after, long last, Visitor visitor) {
         long position = after;
-        for (int index = 0; index < cursors.size() && position < last; index++) {
-            SegmentCursor cursor = cursors.get(index);
-            ReplaySegment segment = cursor.segment;
-            if (segment.endPosition <= position || segment.startPosition >= last || cursor.isUnreadable()) {
+        for (int index = findFirstSegment(after); index < cursors.length && position < last; index++) {
+            ReplaySegment segment = segments.get(index);
+            SegmentCursor cursor = openCursor(index);
+            if (segment.startPosition >= last) {
+                break;
+            }
+            if (cursor.isUnreadable()) {
                 continue;
             }
             if (segment.startPosition > position) {
@@ -55,8 +62,26 @@ public final class SegmentReader implements AutoCloseable {
         }
     }
 
+    /** Returns the index of the first segment that ends after {@code position}. An undo usually needs only the newest. */
+    private int findFirstSegment(long position) {
+        int index = segments.size();
+        while (index > 0 && segments.get(index - 1).endPosition > position) {
+            index--;
+        }
+        return index;
+    }
+
+    private SegmentCursor openCursor(int index) {
+        SegmentCursor cursor = cursors[index];
+        if (cursor == null) {
+            cursor = new SegmentCursor(files, segments.get(index));
+            cursors[index] = cursor;
+        }
+        return cursor;
+    }
+
     @Override
     public void close() {
-        cursors.forEach(SegmentCursor::closeFile);
+        Arrays.stream(cursors).filter(Objects::nonNull).forEach(SegmentCursor::closeFile);
     }
 }

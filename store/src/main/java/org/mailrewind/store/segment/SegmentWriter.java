@@ -16,10 +16,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.store.kv.Encoder;
@@ -43,6 +45,12 @@ public final class SegmentWriter implements AutoCloseable {
 
     /** Steady write-back keeps a large file from delaying the log's fsync. Durability is not needed. */
     private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
+    /** Each hash costs the builder a read. */
+    public static final int MAX_HASHED_IMAGE_COUNT = 16;
+
+    /** What a segment keeps of an email's row. */
+    public record EmailMetadata(int sizeBytes, int headerSizeBytes, long messageIdHash) {}
 
     /** The range holds more than {@link #MAX_FILE_BYTES}. */
     static final class TooLargeException extends RuntimeException {
@@ -88,30 +96,43 @@ public final class SegmentWriter implements AutoCloseable {
     /** Adds a verb that every replay reads in full. */
     public void addRow(long position, byte[] row) {
         outline.reset(position);
-        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
+        addOutlineAndRow(outline, ByteRange.of(row));
     }
 
-    /** Adds a verb other than Deliver. */
-    public void addVerb(RecordOutline record, byte[] row) {
+    /**
+     * Adds a verb other than Deliver.
+     *
+     * @param findEmail returns the email with an id, or null
+     */
+    public void addVerb(RecordOutline record, byte[] row, LongFunction<@Nullable EmailMetadata> findEmail) {
         outline.reset(record.getPosition());
         RecordSummary summary = RecordSummary.summarizeRecord(record);
         if (summary != null) {
             outline.shape = new VerbShape(summary, null);
             for (int index = 0; index < record.getImageCount(); index++) {
-                outline.addImage(record.getEmailId(index), summary.isDeletion() && record.wasKept(index));
+                boolean deletesKeptMessage = summary.isDeletion() && record.wasKept(index);
+                EmailMetadata email = deletesKeptMessage && index < MAX_HASHED_IMAGE_COUNT
+                        ? findEmail.apply(record.getEmailId(index))
+                        : null;
+                outline.addImage(
+                        record.getEmailId(index), deletesKeptMessage, email == null ? 0 : email.messageIdHash());
             }
         }
-        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
+        EmailMetadata appended =
+                record.getAction() == Verb.ActionCase.APPEND ? findEmail.apply(record.getPosition()) : null;
+        if (appended != null) {
+            outline.setEmail(appended.sizeBytes(), appended.headerSizeBytes(), appended.messageIdHash());
+        }
+        addOutlineAndRow(outline, ByteRange.of(row));
     }
 
-    /** Adds the delivery of a new email. */
+    /** Adds the delivery of a new email, whose {@code header} is complete. */
     public void addDelivery(
             RecordOutline record, byte[] row, byte[] header, long messageIdHash, @Nullable TestResults results) {
         outline.reset(record.getPosition());
         outline.shape = new VerbShape(RecordSummary.summarizeRecord(record), results);
-        outline.headerSizeBytes = header.length;
-        outline.sizeBytes = record.readDelivery().getSizeBytes();
-        outline.messageIdHash = messageIdHash;
+        outline.setEmail(record.readDelivery().getSizeBytes(), header.length, messageIdHash);
+        outline.hasFields = true;
         for (HeaderCursor field = HeaderBlock.of(header).openCursor(); field.advance(); ) {
             int start = field.getStartOffset();
             int column = Columns.findFieldColumn(header, start, field.getNameLength());
@@ -122,7 +143,7 @@ public final class SegmentWriter implements AutoCloseable {
         for (int column = Columns.FIRST_FIELDS; column < Columns.COUNT; column++) {
             flushValue(column);
         }
-        addOutlineAndRow(outline, new ByteRange(row, 0, row.length));
+        addOutlineAndRow(outline, ByteRange.of(row));
     }
 
     /** Copies a verb from another segment. Returns false, and adds nothing, if a part of it is unreadable. */

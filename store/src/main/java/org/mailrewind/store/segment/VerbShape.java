@@ -1,8 +1,8 @@
 package org.mailrewind.store.segment;
 
-import org.mailrewind.model.Deliveries;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.RecordSummary;

@@ -18,6 +18,7 @@ import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.segment.ContentKeys;
 
 /** Shows a stored mailbox to the replay module, which knows nothing of the store. One thread uses an instance. */
 final class LiveMailboxAdapter implements ReplaySource {
@@ -34,6 +35,9 @@ final class LiveMailboxAdapter implements ReplaySource {
     private final IntConsumer workListener;
     private final Consumer<RecordOutline> recordListener;
     private @Nullable ReplayReader reader;
+
+    /** From the first {@link #visitRecords}, which reads the new records. */
+    private @Nullable ContentKeys contentKeys;
 
     LiveMailboxAdapter(StoredMailbox mailbox) {
         this(mailbox, false, _ -> {}, _ -> {});
@@ -68,6 +72,7 @@ final class LiveMailboxAdapter implements ReplaySource {
         RecordOutline outline = new RecordOutline();
         try (ReplayReader opened = new ReplayReader(mailbox, usesSegments)) {
             reader = opened;
+            contentKeys = contentKeys == null ? opened.getContentKeys() : contentKeys;
             opened.visitRecords(position, new ReplayReader.RecordVisitor() {
                 @Override
                 public void visitRecord(byte[] bytes, int start, int end) {
@@ -138,6 +143,10 @@ final class LiveMailboxAdapter implements ReplaySource {
 
     @Override
     public @Nullable ContentKey findContentKey(EmailId id) {
+        ContentKey known = contentKeys == null ? null : contentKeys.findKey(id.value());
+        if (known != null) {
+            return known;
+        }
         workListener.accept(ROW_WORK_BYTES);
         StoredEmail email = mailbox.getEmails().find(id);
         return email == null

@@ -21,6 +21,9 @@ import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 final class PlanFilter implements RepairFilter {
     private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
 
+    /** The notice of a very large mailbox reads the further descriptions from the rows. */
+    private static final long MAX_DESCRIPTION_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
     final RepairedIds repairedIds;
 
     /** Of the deliveries that the open repair has evaluated. */
@@ -151,6 +154,9 @@ final class PlanFilter implements RepairFilter {
     }
 
     private void keepDescription(DeliveryOutline delivery) {
+        if (descriptionBytes > MAX_DESCRIPTION_BYTES) {
+            return;
+        }
         EmailDescription description = getEvaluator().describeEmail(delivery);
         descriptions.put(delivery.getPosition(), description);
         int characterCount =

@@ -25,6 +25,7 @@ import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.cutover.PartBuilder;
 import org.slf4j.Logger;
@@ -50,8 +51,10 @@ public final class StepWorker {
     private static final long LONG_HISTORY_VERB_COUNT = 10_000;
     private static final long MAX_BUILT_BYTES = 256 << 10;
 
-    /** A mailbox that passed the replay must also commit after its user has added to it. */
+    /** A mailbox that passed the replay must also commit after its user has added to it, so a replay gets half of this. */
     private static final int COMMIT_MEMORY_FACTOR = 3;
+
+    private static final int ACCOUNT_BATCH_SIZE = 128;
 
     private static final MailboxResult FINISHED = new MailboxResult.Finished(false);
     private static final MailboxResult DEFERRED = new MailboxResult.Deferred();
@@ -123,6 +126,11 @@ public final class StepWorker {
         private long mailboxCount;
         private long builtBytes;
 
+        /** Starts with the present mailbox. */
+        private List<MailboxId> remainingIds = List.of();
+
+        private Map<MailboxId, StoredAccount> accounts = Map.of();
+
         /** The present mailbox's work, while this task owns it. */
         private @Nullable MailboxWork ownedWork;
 
@@ -135,6 +143,7 @@ public final class StepWorker {
         BatchResult processMailboxes(List<MailboxId> ids) {
             Map<MailboxId, MailboxResult> results = new LinkedHashMap<>();
             for (MailboxId id : ids) {
+                remainingIds = ids.subList(results.size(), ids.size());
                 results.put(id, processMailbox(id));
                 if (isStopped.getAsBoolean()
                         || pace.getElapsedNanos() > TIME_SLICE_NANOS
@@ -177,7 +186,7 @@ public final class StepWorker {
                 return FINISHED;
             }
             MailboxWork work = openWork(mailbox);
-            long maxBytes = resources.memory().getLimitBytes();
+            long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes() / 2;
             long verbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
             resources.replayedVerbs().increment((double) verbCount);
             UndoTotals mailboxTotals = work.replayer.computeTotals(mailbox);
@@ -226,8 +235,13 @@ public final class StepWorker {
                 }
                 ownedWork.close();
             }
+            if (!accounts.containsKey(mailbox.getId())) {
+                // A commit finds most mailboxes in the cache.
+                int count = state.getStep() == UndoStep.UNDO_STEP_COMMIT ? 1 : ACCOUNT_BATCH_SIZE;
+                accounts = view.findAccounts(remainingIds.subList(0, Math.min(count, remainingIds.size())));
+            }
             Address address = new Address(
-                    Objects.requireNonNull(view.findAccount(mailbox.getId())).address());
+                    Objects.requireNonNull(accounts.get(mailbox.getId())).address());
             ownedWork = new MailboxWork(
                     new MailboxReplayer(plan, address, mailbox),
                     resources.memory().openLease());

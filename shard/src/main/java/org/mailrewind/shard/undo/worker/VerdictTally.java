@@ -56,7 +56,7 @@ final class VerdictTally {
 
     private Row findRow(String oldFolder, String newFolder) {
         for (int index = 0; index < rows.size(); index++) {
- Row row = rows.get(index);
+            Row row = rows.get(index);
             if (row.oldFolder.equals(oldFolder) && row.newFolder.equals(newFolder)) {
                 return row;
             }
