@@ -193,7 +193,7 @@ final class Evaluation {
         return headers;
     }
 
-    /** Finds fields that have no slot. {@link ScanPlan#mayReadField} must hold for {@code names}. */
+    /** Finds fields by name. {@link ScanPlan#mayReadField} must hold for {@code names}. */
     Stream<HeaderField> streamFields(List<String> names) {
         if (userRun != null) {
             userRun.addMatchSteps((long) names.size() * HeaderBlock.findEnd(input.headers()));

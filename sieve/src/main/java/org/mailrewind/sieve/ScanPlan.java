@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderNames;
@@ -22,7 +21,6 @@ final class ScanPlan {
     private final List<ValueSource> sources;
     private final List<Search> searches;
     private final boolean readsFolders;
-    private final Set<String> unindexedNames;
     private final boolean computesHeaderName;
     private final boolean tracksDuplicates;
 
@@ -35,7 +33,6 @@ final class ScanPlan {
                         new SubstringSearch(search.keysByTest(), search.scope().collation())))
                 .toList();
         readsFolders = builder.readsFolders;
-        unindexedNames = builder.unindexedNames;
         computesHeaderName = builder.computesHeaderName;
         tracksDuplicates = builder.tracksDuplicates;
     }
@@ -62,11 +59,11 @@ final class ScanPlan {
 
     /** Whether the script can read header fields that have no slot. */
     boolean readsAnyHeader() {
-        return computesHeaderName || tracksDuplicates || !unindexedNames.isEmpty();
+        return computesHeaderName || tracksDuplicates;
     }
 
     boolean mayReadField(String name) {
-        return computesHeaderName || headerNames.contains(name) || unindexedNames.contains(name);
+        return computesHeaderName || headerNames.contains(name);
     }
 
     boolean computesHeaderName() {
@@ -89,7 +86,6 @@ final class ScanPlan {
         private final Map<ValueSource, Integer> sourceIds = new LinkedHashMap<>();
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
-        private final Set<String> unindexedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         private final LongConsumer memory;
         private long memoryBytes;
         private boolean isNewScript;
@@ -171,9 +167,9 @@ final class ScanPlan {
             readsFolders = true;
         }
 
-        /** Declares header fields that a test reads without a slot. */
+        /** Declares header fields that a test reads by name, and not through their slots. */
         void addUnindexedHeaders(List<String> names) {
-            unindexedNames.addAll(names);
+            names.forEach(name -> addHeader(name.toLowerCase(Locale.ROOT)));
         }
 
         void markComputesHeaderName() {

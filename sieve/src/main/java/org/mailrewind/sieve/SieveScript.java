@@ -57,8 +57,7 @@ public final class SieveScript {
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
-        this.readsEnvelope = requiredLevel != FeatureLevel.RELEASE_0_1
-                || plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
+        this.readsEnvelope = plan.getSources().stream().anyMatch(ValueSource.Envelope.class::isInstance);
     }
 
     private SieveScript(SieveScript script, DecodingVersion version) {
@@ -187,7 +186,7 @@ public final class SieveScript {
         return requiredLevel;
     }
 
-    /** Whether the script may test the envelope. With variables, it can do so without a planned source. */
+    /** Whether the script has an {@code envelope} test. */
     public boolean readsEnvelope() {
         return readsEnvelope;
     }

@@ -14,7 +14,8 @@ final class SyntaxTree {
     static final Test ALWAYS = new Test("true ", 0, true, "true", List.of());
 
     /** Tests that depend only on the header block, the envelope and the size. */
-    private static final Set<String> HEADER_TESTS = Set.of("address", "envelope", "exists", "header", "size");
+    private static final Set<String> HEADER_TESTS =
+            Set.of("address", "envelope", "exists", "header", "size", "spamtest");
 
     private static final Set<String> OPERATORS = Set.of("allof", "anyof", "not", "true", "false");
 
@@ -34,6 +35,8 @@ final class SyntaxTree {
             "mailbox",
             "regex",
             "relational",
+            "spamtest",
+            "spamtestplus",
             "subaddress");
 
     /** Two nodes with equal text behave equally. */

@@ -135,6 +135,17 @@ class ScriptDifferenceTest {
         assertThat(SieveScript.compile(residual).findHeaderNames()).containsExactly("d");
     }
 
+    @Test
+    void spamTestReadsOnlyTheScoreFields() throws SieveSyntaxException {
+        String source = "require \"spamtest\"; if spamtest \"5\" { discard; }";
+
+        SieveScript script = SieveScript.compile(source);
+
+        assertThat(script.findHeaderNames()).contains("x-spamd-result", "x-spam-level");
+        assertThat(script.readsEnvelope()).isFalse();
+        assertThat(HeaderTests.compile(source)).isNotNull();
+    }
+
     private static void editRules(List<String> rules, String newRule, Random random) {
         int index = random.nextInt(rules.size());
         String rule = rules.get(index);

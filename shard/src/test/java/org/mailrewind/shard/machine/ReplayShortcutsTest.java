@@ -49,6 +49,7 @@ class ReplayShortcutsTest extends ShardFixture {
             "header :contains \"Received\" \"by relay#\"",
             "header :contains \"DKIM-Signature\" \"s=#\"",
             "envelope :localpart :is \"from\" \"sender#\"",
+            "spamtest :value \"ge\" :comparator \"i;ascii-numeric\" \"#\"",
             "anyof (size :over 19#, not exists \"Subject\")",
             "header :regex \"Subject\" \"#$\"");
     private static final List<String> RARE_TESTS =
@@ -300,6 +301,7 @@ class ReplayShortcutsTest extends ShardFixture {
             default -> rules.set(index, generateRule());
         }
         return "require [\"body\", \"envelope\", \"fileinto\", \"imap4flags\", \"mailbox\", \"regex\"];"
+                + "require [\"spamtest\", \"relational\", \"comparator-i;ascii-numeric\"];"
                 + String.join("\n", rules);
     }
 
@@ -320,6 +322,7 @@ class ReplayShortcutsTest extends ShardFixture {
                 "received : by relay#",
                 "FROM: Bob <bob@d#.example>",
                 "X-Score: #",
+                "X-Spam-Status: No, score=#.5 required=9.0",
                 "Subject: =?utf-8?q?caf=C3=A9?= #")) {
             text.append(random.nextInt(6) == 0 ? "" : insertDigits(field) + "\r\n");
         }

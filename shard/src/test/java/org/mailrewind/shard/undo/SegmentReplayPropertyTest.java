@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
@@ -101,7 +103,17 @@ class SegmentReplayPropertyTest extends UserFilterFixture {
                         insertDigit("From: a@d#.example"),
                         insertDigit("Message-ID: <#@example.org>"),
                         random.nextInt(8) == 0 ? "Cc: " + Requests.ADDRESS : "To: " + Requests.ADDRESS);
-            default -> call(generateClientVerb().setClientAddress(random.nextInt(5) == 0 ? HIJACKER : "192.0.2.1"));
+            default ->
+                applyClientVerb(generateClientVerb().setClientAddress(random.nextInt(5) == 0 ? HIJACKER : "192.0.2.1"));
+        }
+    }
+
+    /** A transfer is refused if it names a message that a cutover has removed. */
+    private void applyClientVerb(MailboxRequest.Builder request) {
+        try {
+            call(request);
+        } catch (CompletionException e) {
+            assertThat(e.getCause()).isInstanceOf(RefusedException.class).hasMessage("a message no longer exists");
         }
     }
 
