@@ -324,7 +324,6 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         }
     }
 
-    /** Finds a mailbox's account or an alias. */
     /** Like {@link #findAccount} for each id, and faster if they ascend. It omits missing accounts. */
     public Map<MailboxId, StoredAccount> findAccounts(List<MailboxId> ids) {
         List<byte @Nullable []> values = AdjacentRows.getAll(
@@ -339,6 +338,7 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return accounts;
     }
 
+    /** Finds a mailbox's account or an alias. */
     public @Nullable StoredAccount findAccount(MailboxId id) {
         byte[] value = rows.get(META, Keys.of(Keys.ACCOUNT, id));
         return value == null ? null : StoredAccount.decode(id, value);
