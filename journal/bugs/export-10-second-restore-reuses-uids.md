@@ -19,6 +19,15 @@ So the export now records in `dovecot-uidlist` how far the value was ahead of th
 Without a record (the smallest higher value that equals the time modulo 2^26) the result falls when the clock passes the exported value,
 which is within a day for a small lead. No formula orders an export from before a recovery after one from behind it.
 
+**export-12.** That fix kept the destination's own value where it exceeded the exported one, took the largest offset of all restored folders, and
+computed a missing offset from the time of the restore. Each made the value depend on more than the time and the exported folder, and each could lower it:
+with an older destination, with a restore of one folder, and with an export of 0.3.0. Now every folder gets the time plus its own offset. Where the
+export has none, it comes from the modification time of `dovecot-uidlist`.
+
+Rejected: the exported value plus the seconds since a fixed origin needs no record, but would put each ordinary 0.3.0 restore two years ahead of a later
+restore of a 0.4.0 export. Waiting until the clock has passed all assigned values would order restores that are seconds apart, at one second per folder.
+The three `MaildirImportIT.laterRestore*` tests fail without the fix.
+
 **Cost.** Clients download a restored mailbox again by default.
 
 **Tests.** `MaildirImportIT.restoreRaisesTheUidValidityUnlessItKeepsTheUids` fails with 0.3.0. `operator/restore_after_burst_reuses_uids` now exits with 0.

@@ -94,7 +94,7 @@ public final class Importer {
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
-        UidValidityClock clock = new UidValidityClock(mailbox, folders);
+        UidValidityClock clock = new UidValidityClock(mailbox);
         int folderCount = 0;
         for (SourceFolder folder : folders) {
             if (folder.kind() == SourceFolder.Kind.UNREADABLE) {

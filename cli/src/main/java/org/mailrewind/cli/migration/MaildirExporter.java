@@ -267,10 +267,10 @@ public final class MaildirExporter {
                         MaildirFormat.getBaseName(file.getFileName().toString()), file));
 
         long uidValidity = folder.path("uid_validity").asLong();
-        long clockOffsetSeconds = UidValidityClock.computeOffsetSeconds(uidValidity);
+        long clockOffsetSeconds = UidValidityClock.computeOffsetSeconds(uidValidity, Instant.now());
         // Dovecot keeps header fields that it does not know.
-        String uidListHeader = "3 V" + uidValidity + " N"
-                + folder.path("uid_next").asLong() + (clockOffsetSeconds == 0 ? "" : " O" + clockOffsetSeconds);
+        String uidListHeader =
+                "3 V" + uidValidity + " N" + folder.path("uid_next").asLong() + " O" + clockOffsetSeconds;
         Map<String, Long> uidsByBaseName = new LinkedHashMap<>();
         Map<Path, Instant> unusualDates = new LinkedHashMap<>();
         long missingCount = folder.path("message_count").asLong() - existingFiles.size();

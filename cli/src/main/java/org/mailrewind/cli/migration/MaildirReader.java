@@ -332,11 +332,13 @@ public final class MaildirReader {
             uidNext = Math.max(uidNext, uid + 1);
         }
         Matcher offset = CLOCK_OFFSET_FIELD.matcher(lines.getFirst());
-        return new UidList(
-                Long.parseLong(header.group(firstGroup)),
-                uidNext,
-                offset.find() ? Long.parseLong(offset.group(1)) : 0,
-                uids);
+        long uidValidity = Long.parseLong(header.group(firstGroup));
+        // Release 0.3.0 recorded no offset, but wrote the file at the time of the export.
+        long clockOffsetSeconds = offset.find()
+                ? Long.parseLong(offset.group(1))
+                : UidValidityClock.computeOffsetSeconds(
+                        uidValidity, Files.getLastModifiedTime(file).toInstant());
+        return new UidList(uidValidity, uidNext, clockOffsetSeconds, uids);
     }
 
     private static Matcher matchLine(Pattern pattern, Path file, List<String> lines, int index) throws IOException {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uidValidity 0 if the source has no UIDs
  * @param messages those with a UID first, in ascending order
  * @param warnings what the source has and the import does not keep, or why an {@link Kind#UNREADABLE} folder is so
- * @param clockOffsetSeconds what {@link UidValidityClock#computeOffsetSeconds} returned during the export
+ * @param clockOffsetSeconds the result of {@link UidValidityClock#computeOffsetSeconds} for the time of the export
  * @param isExport whether {@code mailbox export} wrote the source
  */
 public record SourceFolder(

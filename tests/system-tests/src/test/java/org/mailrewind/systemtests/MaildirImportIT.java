@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -127,11 +128,67 @@ class MaildirImportIT {
         String address = importMaildir(directory.resolve("source"));
         Path backup = exportMailbox(address);
 
-        assertThat(fetchInboxUidValidity(importMaildir(backup))).isGreaterThan(exportedUidValidity);
-        assertThat(fetchInboxUidValidity(importMaildir(backup, "--keep-uids"))).isEqualTo(exportedUidValidity);
+        assertThat(fetchUidValidity(importMaildir(backup), "INBOX")).isGreaterThan(exportedUidValidity);
+        assertThat(fetchUidValidity(importMaildir(backup, "--keep-uids"), "INBOX"))
+                .isEqualTo(exportedUidValidity);
         JsonNode ownImport = CLUSTER.run("mailbox", "import", address, "--maildir", backup.toString());
         assertThat(ownImport.required("warnings")).isEmpty();
-        assertThat(fetchInboxUidValidity(address)).isEqualTo(exportedUidValidity);
+        assertThat(fetchUidValidity(address, "INBOX")).isEqualTo(exportedUidValidity);
+    }
+
+    @Test
+    void laterRestoreIntoAnOlderMailboxGetsAHigherUidValidity() throws Exception {
+        writeEmail("source/cur/1", "exported");
+        writeFile("source/dovecot-uidlist", "3 V77 N6\n5 :1\n");
+        Path backup = exportMailbox(importMaildir(directory.resolve("source")));
+        String olderAddress = CLUSTER.createMailbox();
+        waitUntilClockPasses(fetchUidValidity(olderAddress, "INBOX"));
+        String newerAddress = CLUSTER.createMailbox();
+
+        CLUSTER.run("mailbox", "import", newerAddress, "--maildir", backup.toString());
+        long firstValue = fetchUidValidity(newerAddress, "INBOX");
+        waitUntilClockPasses(firstValue);
+        CLUSTER.run("mailbox", "import", olderAddress, "--maildir", backup.toString());
+
+        assertThat(fetchUidValidity(olderAddress, "INBOX")).isGreaterThan(firstValue);
+    }
+
+    @Test
+    void laterRestoreOfOneFolderGetsAHigherUidValidity() throws Exception {
+        writeEmail("source/cur/1", "greeting");
+        writeFile("source/dovecot-uidlist", "3 V3000000000 N6\n5 :1\n");
+        writeEmail("source/.Invoices/cur/2", "invoice");
+        writeFile("source/.Invoices/dovecot-uidlist", "3 V77 N6\n5 :2\n");
+        Path backup = exportMailbox(importMaildir(directory.resolve("source")));
+
+        long firstValue = fetchUidValidity(importMaildir(backup), "Invoices");
+        waitUntilClockPasses(Instant.now().getEpochSecond() + 1);
+
+        assertThat(fetchUidValidity(importMaildir(backup.resolve(".Invoices")), "Invoices"))
+                .isGreaterThan(firstValue);
+    }
+
+    @Test
+    void laterRestoreOfARelease03ExportGetsAHigherUidValidity() throws Exception {
+        writeEmail("source/cur/1", "exported");
+        writeFile("source/dovecot-uidlist", "3 V77 N6\n5 :1\n");
+        Path backup = exportMailbox(importMaildir(directory.resolve("source")));
+        // The clock passes the exported value between the restores.
+        long exportedValue = Instant.now().getEpochSecond() + 4;
+        writeFile(
+                "backup/dovecot-uidlist",
+                Files.readString(backup.resolve("dovecot-uidlist")).replace("V77", "V" + exportedValue).replace(" O0", ""));
+
+        long firstValue = fetchUidValidity(importMaildir(backup), "INBOX");
+        waitUntilClockPasses(Math.max(exportedValue - 1, Instant.now().getEpochSecond()));
+
+        assertThat(firstValue).isGreaterThan(exportedValue);
+        assertThat(fetchUidValidity(importMaildir(backup), "INBOX")).isGreaterThan(firstValue);
+    }
+
+    private static void waitUntilClockPasses(long epochSeconds) throws Exception {
+        TestCluster.waitUntil(
+                "a time after " + epochSeconds, () -> Instant.now().getEpochSecond() > epochSeconds);
     }
 
     /** Returns the address of a new mailbox with the Maildir's content. */
@@ -156,9 +213,9 @@ class MaildirImportIT {
         }
     }
 
-    private static long fetchInboxUidValidity(String address) throws Exception {
+    private static long fetchUidValidity(String address, String folder) throws Exception {
         try (MailClient client = CLUSTER.login(address)) {
-            return client.getFolder("INBOX").getUIDValidity();
+            return client.getFolder(folder).getUIDValidity();
         }
     }
 
