@@ -177,7 +177,9 @@ class MaildirImportIT {
         long exportedValue = Instant.now().getEpochSecond() + 4;
         writeFile(
                 "backup/dovecot-uidlist",
-                Files.readString(backup.resolve("dovecot-uidlist")).replace("V77", "V" + exportedValue).replace(" O0", ""));
+                Files.readString(backup.resolve("dovecot-uidlist"))
+                        .replace("V77", "V" + exportedValue)
+                        .replace(" O0", ""));
 
         long firstValue = fetchUidValidity(importMaildir(backup), "INBOX");
         waitUntilClockPasses(Math.max(exportedValue - 1, Instant.now().getEpochSecond()));
