@@ -71,8 +71,10 @@ def execute_step(driver: Driver, step: str) -> None:
             driver.append_new_email(words[0])
         case "import-new" | "import-duplicate":
             driver.append_new_email(words[0], is_import=True, family_id=deliveries[0] if command == "import-duplicate" else 0)
-        case "import" | "restore":
-            driver.add_removed_messages(Kind.APPEND if command == "import" else Kind.RESTORE, words[0], words[1])
+        case "import":
+            driver.add_removed_messages(Kind.APPEND, words[0], words[1])
+        case "restore":
+            driver.restore_messages(words[0], words[1])
         case "create":
             driver.execute_command(Kind.CREATE_FOLDER, folder=words[0])
         case "delete-folder":
@@ -95,6 +97,10 @@ def run_steps(steps: str, disabled_rules: Iterable[Rule] = ()) -> str:
     driver = Driver(disabled_rules)
     for step in steps.split("; "):
         execute_step(driver, step)
+    return describe_messages(driver)
+
+
+def describe_messages(driver: Driver) -> str:
     return " ".join(sorted(message.folder + "".join(sorted(message.flags)) for _, _, message in list_contents(driver.mailbox)))
 
 

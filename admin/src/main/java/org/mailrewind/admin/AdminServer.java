@@ -18,6 +18,7 @@ import org.mailrewind.admin.routes.NodeRoutes;
 import org.mailrewind.admin.routes.NoticeRoutes;
 import org.mailrewind.admin.routes.OperationRoutes;
 import org.mailrewind.admin.routes.RecoveryRoutes;
+import org.mailrewind.admin.routes.RestoreRoutes;
 import org.mailrewind.admin.routes.ScriptRoutes;
 import org.mailrewind.admin.routes.UndoRoutes;
 import org.mailrewind.client.ShardClient;
@@ -46,6 +47,7 @@ public final class AdminServer implements Protocol {
         new MailboxRoutes(backend).register(router);
         new MigrationRoutes(backend).register(router);
         new OperationRoutes(backend).register(router);
+        new RestoreRoutes(backend).register(router);
         new FilterRoutes(backend).register(router);
         new ScriptRoutes(backend, hasRelay).register(router);
         new IncidentRoutes(backend, hasScanner).register(router);

@@ -152,9 +152,37 @@ paths:
           content:
             application/json:
               schema: {properties: {verbs: {type: array, items: {$ref: "#/components/schemas/Verb"}}, next_page: {type: [string, "null"]}}}
+  /api/v1/mailboxes/{address}/deleted:
+    get:
+      summary: The removed mail and folders that a restore would bring back
+      parameters:
+        - {name: folder, in: query, schema: {type: string}, description: Includes its subfolders}
+        - {name: since, in: query, schema: {type: string}, description: "The first removal: an RFC 3339 time or a duration ago"}
+        - {name: until, in: query, schema: {type: string}, description: The last removal}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}, description: Bounds `messages`}
+      responses: {"200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/DeletedMail"}}}}}
+  /api/v1/mailboxes/{address}/restores:
+    post:
+      summary: Bring back what `GET .../deleted` lists. It is refused if that exceeds the quota.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              properties:
+                folder: {type: string}
+                since: {type: string}
+                until: {type: string}
+                into: {type: string, description: "Default: the folder that each message left"}
+                dry_run: {type: boolean, description: "Changes nothing, and answers with a DeletedMail without `messages`"}
+      responses: {"200": {$ref: "#/components/responses/Operation"}}
+  /api/v1/mailboxes/{address}/imports:
+    post:
+      summary: "Import: get an operation id for the following writes. An undo that names it refuses further ones."
+      responses: {"200": {$ref: "#/components/responses/Operation"}}
   /api/v1/mailboxes/{address}/folders:
     post:
       summary: "Import: create a folder unless it exists, with the source's UIDVALIDITY and UIDNEXT"
+      parameters: [{$ref: "#/components/parameters/ImportId"}]
       requestBody:
         content:
           application/json:
@@ -165,6 +193,7 @@ paths:
   /api/v1/mailboxes/{address}/subscriptions:
     post:
       summary: "Import: subscribe to a name, which need not be a folder"
+      parameters: [{$ref: "#/components/parameters/ImportId"}]
       requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string}}}}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}}}}}}}
   /api/v1/mailboxes/{address}/inventory:
@@ -212,6 +241,7 @@ paths:
       summary: "Import: store one email, unfiltered. A repeated `source_id` is acknowledged but not stored while its message exists."
       parameters:
         - {name: folder, in: query, required: true, schema: {type: string}}
+        - {$ref: "#/components/parameters/ImportId"}
         - {name: source_id, in: query, required: true, schema: {type: string}, description: Identifies the message in its source}
         - {name: previous_source_id, in: query, schema: {type: string}, description: The `source_id` of an earlier release. It marks a repeat only if the email that was stored under it has the same bytes.}
         - {name: flags, in: query, schema: {type: string}, description: "IMAP flags, separated by spaces"}
@@ -603,6 +633,7 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     Page: {name: page, in: query, schema: {type: string}, description: The previous response's `next_page`}
+    ImportId: {name: operation_id, in: query, schema: {type: string, examples: [op3]}, description: "The import that the write belongs to, from `POST .../imports`. Without it, no undo can cancel the write."}
     UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the latest undo. Report, inspect and verify pass over aborted ones."}
     Wait: {name: wait_ms, in: query, schema: {type: integer, maximum: 30000}, description: Delays the response while `running` is true}
   responses:
@@ -737,10 +768,35 @@ components:
         events_omitted: {type: integer, description: "Events beyond 200 are left out, the oldest fetches and flag changes first"}
         folders: {type: array, items: {type: string}, description: The folders that hold the email now}
         events: {type: array, items: {$ref: "#/components/schemas/Verb"}}
+    Removal:
+      properties:
+        time: {type: string}
+        verb: {enum: [Expunge, DeleteFolder, Purge]}
+        client_address: {type: [string, "null"]}
+        operation_id: {type: [string, "null"]}
+    DeletedMail:
+      properties:
+        mailbox: {type: string}
+        message_count: {type: integer}
+        size_bytes: {type: integer}
+        existing_count: {type: integer, description: The removed emails that are omitted because the mailbox still has them}
+        quota_error: {type: [string, "null"], description: Why a restore would be refused}
+        truncated: {type: boolean}
+        folders:
+          type: array
+          items:
+            allOf: [{$ref: "#/components/schemas/Removal"}]
+            properties: {name: {type: string}, deleted: {type: boolean}, message_count: {type: integer}, size_bytes: {type: integer}}
+        messages:
+          type: array
+          description: Newest removal first
+          items:
+            allOf: [{$ref: "#/components/schemas/Removal"}]
+            properties: {email_id: {type: string}, folder: {type: string}, subject: {type: string}, from: {type: string}, size_bytes: {type: integer}}
     Operation:
       properties:
         operation_id: {type: string, examples: [op3]}
-        kind: {enum: [purge, delete-mailbox, unknown]}
+        kind: {enum: [purge, delete-mailbox, restore, import, unknown]}
         time: {type: string}
         actor: {type: string}
         mailbox: {type: [string, "null"]}
@@ -748,6 +804,7 @@ components:
         received_before: {type: [string, "null"]}
         running: {type: boolean}
         messages_removed: {type: integer}
+        messages_restored: {type: integer}
         error: {type: [string, "null"]}
         rewind_point: {type: string, description: A rewind point from which this operation can be cancelled}
         cancelled_by: {type: array, items: {type: string}, description: "The undos whose cancellation is in force, each within its scope, except those in incomplete_cancellations"}

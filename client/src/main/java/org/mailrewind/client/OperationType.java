@@ -64,6 +64,7 @@ public enum OperationType {
                     GET_RETENTION,
                     CONFIRM_LEADER,
                     PREVIEW_PURGE,
+                    LIST_DELETED_MAIL,
                     LIST_ACCOUNTS,
                     GET_HISTORY,
                     FIND_DELIVERIES,
@@ -81,6 +82,8 @@ public enum OperationType {
                     UPDATE_ACCOUNT,
                     SET_ALIAS,
                     DELETE_MAILBOX,
+                    RESTORE,
+                    START_IMPORT,
                     PURGE -> WRITE;
         };
     }

@@ -36,12 +36,15 @@ public final class Verbs {
                     DELETE_FOLDER,
                     CHANGE_SCRIPT,
                     SUBSCRIBE -> true;
-            case DELIVER, PURGE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ADOPT_GUARDS, ACTION_NOT_SET -> false;
+            case DELIVER, PURGE, RESTORE, DELETE_MAILBOX, CUTOVER, FOLLOW_UP, ADOPT_GUARDS, ACTION_NOT_SET -> false;
         };
     }
 
     public static boolean isCancellable(Verb verb) {
-        return (isClientVerb(verb) && !verb.hasFetch()) || verb.hasPurge() || verb.hasDeleteMailbox();
+        return (isClientVerb(verb) && !verb.hasFetch())
+                || verb.hasPurge()
+                || verb.hasRestore()
+                || verb.hasDeleteMailbox();
     }
 
     /** Returns the name that operators see, such as {@code SetFlags}. */
@@ -81,12 +84,13 @@ public final class Verbs {
                 && Flags.hasAny(setFlags.getFlags(), systemBits);
     }
 
-    /** Returns the destination of a Move, Copy or Append, and otherwise null. */
+    /** Returns the destination of a Move, Copy, Append or Restore, and otherwise null. */
     public static @Nullable String findDestination(Verb verb) {
         return switch (verb.getActionCase()) {
             case MOVE -> verb.getMove().getDestination();
             case COPY -> verb.getCopy().getDestination();
             case APPEND -> verb.getAppend().getFolder();
+            case RESTORE -> verb.getRestore().getDestination();
             default -> null;
         };
     }

@@ -195,7 +195,7 @@ public final class RecordOutline {
         return lastUndo != 0;
     }
 
-    /** Returns the destination of an Append, Copy or Move, or the folder that a folder verb or a ConfirmSeen acts on. */
+    /** Returns the destination of an Append, Copy, Move or Restore, or the folder that a folder verb or a ConfirmSeen acts on. */
     public String readActionFolder() {
         loadBytes();
         for (in.offset = actionStart; in.offset < actionEnd; ) {

@@ -1,9 +1,10 @@
 package org.mailrewind.replay;
 
-import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetwork;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.Verbs;
 
 /**
@@ -13,7 +14,6 @@ import org.mailrewind.model.Verbs;
  * @param rewindPosition the last position before the rewind point, as the operator chose it
  * @param cutoverEndPosition at least the position of the shard's last Cutover for this undo, or {@link #OPEN}
  * @param filterRange the deliveries that the replacement filter decides, or null without a filter
- * @param cancelledClients IP addresses from {@link ClientAddresses#encode}
  * @param clientRange bounds {@code cancelledClients}
  * @param rescanRange the deliveries that may have a new answer from the spam scanner, or null without a rescan
  * @param userFilterRange the deliveries for which the repair replaces the user's script, or null
@@ -24,7 +24,7 @@ public record Repair(
         long cutoverEndPosition,
         @Nullable PositionRange filterRange,
         Set<Long> cancelledOperations,
-        Set<ByteString> cancelledClients,
+        ClientNetworks cancelledClients,
         PositionRange clientRange,
         Set<Long> revertedUndos,
         @Nullable PositionRange rescanRange,
@@ -34,7 +34,6 @@ public record Repair(
 
     public Repair {
         cancelledOperations = Set.copyOf(cancelledOperations);
-        cancelledClients = Set.copyOf(cancelledClients);
         revertedUndos = Set.copyOf(revertedUndos);
         for (long revertedUndo : revertedUndos) {
             if (revertedUndo >= undo) {
@@ -50,7 +49,7 @@ public record Repair(
             long cutoverEndPosition,
             @Nullable PositionRange filterRange,
             Set<Long> cancelledOperations,
-            Set<ByteString> cancelledClients,
+            ClientNetworks cancelledClients,
             PositionRange clientRange,
             Set<Long> revertedUndos) {
         this(
@@ -68,7 +67,7 @@ public record Repair(
 
     /** Returns an open repair that changes nothing.  */
     public static Repair createEmpty(long undo, long rewindPosition) {
-        return new Repair(undo, rewindPosition, OPEN, null, Set.of(), Set.of(), PositionRange.ALL, Set.of());
+        return new Repair(undo, rewindPosition, OPEN, null, Set.of(), ClientNetworks.NONE, PositionRange.ALL, Set.of());
     }
 
     /** Returns whether the repair can change a verdict. */
@@ -91,9 +90,11 @@ public record Repair(
                 : !cancelledClients.isEmpty() && cancelledClients.contains(outline.getClientAddress());
     }
 
-    /** Returns the address of the verb's client if the repair cancels the verb for that client, or else null. */
-    public @Nullable ByteString findCancelledClient(RecordOutline outline) {
-        return outline.getOperationId() == 0 && cancelsVerb(outline) ? outline.getClientAddress() : null;
+    /** Returns those of {@code cancelledClients} for which the repair cancels the verb. */
+    public List<ClientNetwork> listCancelledNetworks(RecordOutline outline) {
+        return outline.getOperationId() == 0 && cancelsVerb(outline)
+                ? cancelledClients.listContaining(outline.getClientAddress())
+                : List.of();
     }
 
     public boolean cancelsVerb(RecordOutline outline) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RulesVersion;
@@ -130,8 +131,8 @@ class AffectedFamiliesTest extends ReplayScenario {
         mailbox.deliver("Junk");
         Repair lower = mailbox.createFilterRepair(start, "Work");
         mailbox.filters.put(2L, _ -> TestVerbs.parseVerdict("INBOX"));
-        mailbox.runUndo(
-                new Repair(2, start, Repair.OPEN, PositionRange.ALL, Set.of(), Set.of(), PositionRange.ALL, Set.of()));
+        mailbox.runUndo(new Repair(
+                2, start, Repair.OPEN, PositionRange.ALL, Set.of(), ClientNetworks.NONE, PositionRange.ALL, Set.of()));
         mailbox.deliver("Junk");
         mailbox.runUndo(lower);
         assertMessages("INBOX", "Work");

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
@@ -127,7 +129,10 @@ final class RandomTraffic {
                 Repair.OPEN,
                 filterRange,
                 operations,
-                random.nextInt(5) < 2 ? Set.of(pick(List.of(TestMailbox.INTRUDER, TestMailbox.OWNER))) : Set.of(),
+                random.nextInt(5) < 2
+                        ? ClientNetworks.parse(
+                                List.of(ClientAddresses.format(pick(List.of(TestMailbox.INTRUDER, TestMailbox.OWNER)))))
+                        : ClientNetworks.NONE,
                 createRange(rewindPosition),
                 revertedUndos);
     }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Guard;
@@ -36,6 +37,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.model.rules.LiveVerbs;
+import org.mailrewind.replay.ReplaySource.ContentKey;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** A live mailbox with its history and committed undos: the part of a shard that replay depends on. */
@@ -145,7 +147,7 @@ final class TestMailbox implements ReplaySource, RepairFilter {
                 Repair.OPEN,
                 PositionRange.ALL,
                 Set.of(),
-                Set.of(),
+                ClientNetworks.NONE,
                 PositionRange.ALL,
                 Set.of());
     }
@@ -159,7 +161,10 @@ final class TestMailbox implements ReplaySource, RepairFilter {
                 Repair.OPEN,
                 null,
                 Set.of(record.getOperationId()),
-                Set.of(record.getClientAddress()),
+                ClientNetworks.parse(
+                        record.getClientAddress().isEmpty()
+                                ? List.of()
+                                : List.of(ClientAddresses.format(record.getClientAddress()))),
                 range,
                 Set.of());
     }
@@ -171,7 +176,7 @@ final class TestMailbox implements ReplaySource, RepairFilter {
                 Repair.OPEN,
                 null,
                 Set.of(),
-                Set.of(),
+                ClientNetworks.NONE,
                 PositionRange.ALL,
                 Set.of(revertedUndo));
     }

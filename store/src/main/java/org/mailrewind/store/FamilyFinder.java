@@ -43,8 +43,17 @@ public final class FamilyFinder {
 
     /** Maps the email of each of {@code members}, which need no guard, to the messages with its bytes and those that share their guards. */
     public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members) {
+        return findFamilies(members.stream().map(StoredMessage::emailId).toList(), members);
+    }
+
+    /** Like {@link #findFamilies(Collection)}, for stored emails that need not have a message. */
+    public Map<EmailId, List<StoredMessage>> findEmailFamilies(Collection<EmailId> ids) {
+        return findFamilies(ids, List.of());
+    }
+
+    private Map<EmailId, List<StoredMessage>> findFamilies(Collection<EmailId> ids, Collection<StoredMessage> members) {
         Map<EmailId, Set<EmailId>> equalIdsByEmail = new HashMap<>();
-        members.forEach(member -> equalIdsByEmail.computeIfAbsent(member.emailId(), this::listEqualEmailIds));
+        ids.forEach(id -> equalIdsByEmail.computeIfAbsent(id, this::listEqualEmailIds));
         Set<EmailId> emailIds =
                 equalIdsByEmail.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         Map<EmailId, List<StoredMessage>> messagesByEmail = new EmailMessageSearch(mailbox, emailIds)
@@ -110,7 +119,8 @@ public final class FamilyFinder {
         return email.sizeBytes() - email.headerSizeBytes();
     }
 
-    private ByteString getDigest(EmailId id) {
+    /** Caches {@link EmailTable#computeContentDigest}. */
+    public ByteString getDigest(EmailId id) {
         return digestsByEmail.computeIfAbsent(id, mailbox.emails::computeContentDigest);
     }
 }

@@ -6,8 +6,9 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /**
- * A shard's part of a purge or a mailbox deletion. The row never expires, because a request can be delayed without limit.
+ * A shard's part of an operation. The row never expires, because a request can be delayed without limit.
  *
+ * @param removedCount the messages that it has removed or restored; for an import, its writes
  * @param started whether {@code startPosition} is set; release 0.1.0 stored only {@code removedCount}
  * @param startPosition the operation affects no message that arrived after this position
  * @param finished the operation has no further effect

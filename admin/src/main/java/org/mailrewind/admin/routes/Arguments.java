@@ -1,6 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
@@ -9,8 +8,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Durations;
+import org.mailrewind.admin.http.Request;
 import org.mailrewind.client.proto.Point;
+import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
@@ -22,6 +24,7 @@ import org.mailrewind.sieve.UserScript;
 final class Arguments {
 
     private static final int MAX_CONDITION_LENGTH = 8192;
+    private static final Pattern WHOLE_SECOND = Pattern.compile(":\\d\\d:\\d\\d(?![.,]\\d)");
 
     private Arguments() {}
 
@@ -34,6 +37,11 @@ final class Arguments {
     /** Parses a time with its zone, or a duration before {@code nowMs}. */
     static long parseTimeMs(String name, String text, long nowMs) {
         return findTimeMs(text, nowMs).orElseThrow(() -> createTimeError(name, text, " or a duration ago such as 6h"));
+    }
+
+    /** A time without a fraction stands for its whole second, so that a displayed time includes its event. */
+    static long parseInclusiveEndMs(String name, String text, long nowMs) {
+        return parseTimeMs(name, text, nowMs) + (WHOLE_SECOND.matcher(text).find() ? 999 : 0);
     }
 
     static Point parsePoint(String name, String text, long nowMs) {
@@ -70,6 +78,13 @@ final class Arguments {
         return Long.parseLong(matcher.group(1));
     }
 
+    /** Returns the import that a write belongs to, or zero. */
+    static long findImportId(Request request) {
+        return request.findParameter("operation_id")
+                .map(text -> parseId("operation", Names.OPERATION_PREFIX, text))
+                .orElse(0L);
+    }
+
     static String parseDomain(String text) {
         try {
             return new Address("postmaster@" + text.strip().replaceFirst("^@", "")).getDomain();
@@ -80,9 +95,9 @@ final class Arguments {
 
     static String parseClientAddress(String text) {
         try {
-            return InetAddress.ofLiteral(text.strip()).getHostAddress();
+            return ClientNetwork.parse(text.strip()).toString();
         } catch (IllegalArgumentException e) {
-            throw ApiException.invalid("client '" + text + "' is not an IPv4 or IPv6 address");
+            throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -49,8 +48,6 @@ public record DeliveryRoutes(Backend backend) {
     private static final int MEMORY_PER_TRACE_BYTE = 4;
     /** Such a call has no pages, and may read a mailbox's whole history. */
     private static final Duration TRACE_TIMEOUT = Duration.ofMinutes(1);
-
-    private static final Pattern WHOLE_SECOND = Pattern.compile(":\\d\\d:\\d\\d(?![.,]\\d)");
 
     private record CountKey(long timeMs, long filterVersion, String folder) {}
 
@@ -112,10 +109,8 @@ public record DeliveryRoutes(Backend backend) {
         request.findParameter("recipient").map(this::resolveRecipient).ifPresent(criteria::setAddress);
         request.findParameter("since")
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
-        // A time without a fraction stands for its whole second, so that a displayed time finds its delivery.
-        boolean endsAtWholeSecond =
-                WHOLE_SECOND.matcher(request.findParameter("until").orElse("")).find();
-        findUntilMs(request, nowMs).ifPresent(untilMs -> criteria.setUntilMs(untilMs + (endsAtWholeSecond ? 999 : 0)));
+        request.findParameter("until")
+                .ifPresent(text -> criteria.setUntilMs(Arguments.parseInclusiveEndMs("until", text, nowMs)));
 
         request.reserveResponseMemory(limit * MEMORY_PER_DELIVERY_KEY);
         List<DeliveryKey> newest = findNewestDeliveries(criteria);

@@ -37,12 +37,14 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.ImportOptions;
+import org.mailrewind.client.proto.ImportRequest;
 import org.mailrewind.client.proto.ListFolders;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.ReadEmail;
 import org.mailrewind.client.proto.SubscribeRequest;
+import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
@@ -64,6 +66,7 @@ public final class MigrationRoutes {
     }
 
     public void register(Router router) {
+        router.addAction("POST", "/mailboxes/{address}/imports", this::startImport);
         router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
         router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
         router.addAction("POST", "/mailboxes/{address}/subscriptions", this::importSubscription);
@@ -75,6 +78,24 @@ public final class MigrationRoutes {
                 Router.API_PREFIX + "/mailboxes/{address}/emails/{email_id}",
                 Router.Access.ADMIN,
                 this::readEmail);
+    }
+
+    private JsonNode startImport(Request request) throws InterruptedException {
+        request.readFields();
+        String address = MailboxRoutes.getAddress(backend, request);
+        backend.checkUpgradeFinished("import");
+        backend.checkPrecondition(request, () -> MailboxRoutes.checkActiveMailbox(backend, address));
+        return new OperationRoutes(backend)
+                .runOperation(
+                        request,
+                        Command.newBuilder()
+                                .setStartImport(ImportRequest.newBuilder().setAddress(address)));
+    }
+
+    private static MailboxRequest.Builder createWrite(Request request, int sequence) {
+        return MailboxRequest.newBuilder()
+                .setRequestId(Backend.createRequestId(request, sequence))
+                .setOperationId(Arguments.findImportId(request));
     }
 
     private JsonNode importFolder(Request request) throws InterruptedException {
@@ -92,11 +113,7 @@ public final class MigrationRoutes {
                     request,
                     address,
                     () -> checkMailboxExists(address),
-                    () -> backend.callMailbox(
-                            address,
-                            MailboxRequest.newBuilder()
-                                    .setRequestId(Backend.createRequestId(request, 1))
-                                    .setCreateFolder(folder)));
+                    () -> backend.callMailbox(address, createWrite(request, 1).setCreateFolder(folder)));
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof RefusedException refusal
                     && refusal.getCode() == FailureCode.FAILURE_CODE_ALREADY_EXISTS)) {
@@ -125,8 +142,7 @@ public final class MigrationRoutes {
     private MailboxResponse setSubscribed(Request request, String address, String name, boolean subscribed) {
         return backend.callMailbox(
                 address,
-                MailboxRequest.newBuilder()
-                        .setRequestId(Backend.createRequestId(request, 2))
+                createWrite(request, 2)
                         .setSubscribe(
                                 SubscribeRequest.newBuilder().setName(name).setSubscribed(subscribed)));
     }
@@ -162,9 +178,7 @@ public final class MigrationRoutes {
                         () -> getFolder(address, folder),
                         () -> backend.callMailbox(
                                 address,
-                                MailboxRequest.newBuilder()
-                                        .setRequestId(Backend.createRequestId(request, 3))
-                                        .setAppend(append.setContent(uploadEmail(address, email)))))
+                                createWrite(request, 3).setAppend(append.setContent(uploadEmail(address, email)))))
                 .getPlaced()
                 .getUidsList();
         return Json.createObject()

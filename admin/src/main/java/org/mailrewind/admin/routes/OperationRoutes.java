@@ -27,6 +27,7 @@ import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.Operations;
 import org.mailrewind.model.FolderNames;
 
 /** Undoable operations, snapshots and the audit log. */
@@ -112,13 +113,20 @@ public record OperationRoutes(Backend backend) {
         return purge.getReceivedBeforeMs() == Long.MAX_VALUE ? null : Names.formatTime(purge.getReceivedBeforeMs());
     }
 
-    private JsonNode runOperation(Request request, Command.Builder command) throws InterruptedException {
+    JsonNode runOperation(Request request, Command.Builder command) throws InterruptedException {
         JsonNode operation = getOperation(backend.submit(request, command), Backend.COMPLETION_WAIT_MS);
         if (operation.hasNonNull("error")) {
             throw new ApiException(
-                    ApiException.Code.CONFLICT, operation.path("error").asText());
+                    ApiException.Code.CONFLICT, operation.path("error").asText() + describePartialRestore(operation));
         }
         return operation;
+    }
+
+    private static String describePartialRestore(JsonNode operation) {
+        return operation.path("kind").asText().equals("restore")
+                ? ". The restore " + operation.path("operation_id").asText()
+                        + " has stopped; repeat it for the mail that is still missing"
+                : "";
     }
 
     private JsonNode getOperation(long id, int waitMs) throws InterruptedException {
@@ -142,17 +150,12 @@ public record OperationRoutes(Backend backend) {
         return Json.toArray(operations, operation -> describeOperation(operation, undos));
     }
 
-    /** Returns an empty string for a purge of every mailbox. */
-    static String getMailboxAddress(Operation operation) {
-        return operation.hasPurge()
-                ? operation.getPurge().getAddress()
-                : operation.getDeleteMailbox().getAddress();
-    }
-
     private static String formatKind(Operation operation) {
         return switch (operation.getKindCase()) {
             case PURGE -> "purge";
             case DELETE_MAILBOX -> "delete-mailbox";
+            case RESTORE -> "restore";
+            case START_IMPORT -> "import";
             case KIND_NOT_SET -> "unknown";
         };
     }
@@ -163,11 +166,15 @@ public record OperationRoutes(Backend backend) {
         return describeOrigin(operation.getOrigin())
                 .put("operation_id", Names.formatOperation(operation.getId()))
                 .put("kind", formatKind(operation))
-                .put("mailbox", Json.toNullIfEmpty(getMailboxAddress(operation)))
-                .put("folder", Json.toNullIfEmpty(purge.getFolder()))
+                .put("mailbox", Json.toNullIfEmpty(Operations.getMailboxAddress(operation)))
+                .put(
+                        "folder",
+                        Json.toNullIfEmpty(
+                                operation.hasRestore() ? operation.getRestore().getFolder() : purge.getFolder()))
                 .put("received_before", operation.hasPurge() ? formatAgeLimit(purge) : null)
                 .put("running", operation.getCompletedMs() == 0)
-                .put("messages_removed", operation.getMessagesRemoved())
+                .put("messages_removed", operation.hasRestore() ? 0 : operation.getMessagesRemoved())
+                .put("messages_restored", operation.hasRestore() ? operation.getMessagesRemoved() : 0)
                 .put("error", Json.toNullIfEmpty(operation.getError()))
                 .put("rewind_point", Names.formatTime(operation.getRewindTimeMs()))
                 .<ObjectNode>set("cancelled_by", Json.toArray(undos.listCancellingIds(operation), Names::formatUndo))

@@ -9,6 +9,7 @@ import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.Operations;
 import org.mailrewind.coordinator.state.States;
 
 /** Compares an undo's scope with the mailboxes that its cancellations and reverts concern. */
@@ -24,7 +25,7 @@ final class RepairScopes {
         CoordinatorState operations = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
         for (long id : repair.getCancelledOperationsList()) {
             String address = States.findOperation(operations, id)
-                    .map(OperationRoutes::getMailboxAddress)
+                    .map(Operations::getMailboxAddress)
                     .orElse("");
             if (!address.isEmpty() && !UndoScopes.contains(scope, address)) {
                 throw createRefusal(

@@ -93,7 +93,10 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
         String address = getAddress(request);
         backend.recordAction(request, action, address + ", " + detail);
         try {
-            backend.callMailbox(address, change.setRequestId(Backend.createRequestId(request, 1)));
+            backend.callMailbox(
+                    address,
+                    change.setRequestId(Backend.createRequestId(request, 1))
+                            .setOperationId(Arguments.findImportId(request)));
         } catch (CompletionException e) {
             backend.withdrawIfRefused(request, e);
             throw e;

@@ -36,6 +36,7 @@ import org.mailrewind.coordinator.proto.UndoGoal;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.coordinator.state.Operations;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.model.DomainNames;
 
@@ -188,7 +189,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
         List<String> addresses = operationIds.stream()
                 .map(id -> States.findOperation(state, id)
-                        .map(OperationRoutes::getMailboxAddress)
+                        .map(Operations::getMailboxAddress)
                         .orElse(""))
                 .distinct()
                 .toList();

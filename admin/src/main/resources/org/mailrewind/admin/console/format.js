@@ -78,6 +78,12 @@ export function describeScope({ mailboxes, domains }) {
 
 /** @param {Operation} operation */
 export function describeOperation(operation) {
+  if (operation.kind === "restore") {
+    return `Restore in ${operation.mailbox}: ${formatQuantity(operation.messages_restored, "message")}`;
+  }
+  if (operation.kind === "import") {
+    return `Import into ${operation.mailbox}`;
+  }
   if (operation.kind === "unknown") {
     return "Purge or mailbox deletion";
   }

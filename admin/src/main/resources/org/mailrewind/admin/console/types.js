@@ -34,8 +34,8 @@
  */
 
 /**
- * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox" | "unknown", time: string, actor: string,
- *   mailbox: string | null, folder: string | null, messages_removed: number, rewind_point: string,
+ * @typedef {{operation_id: string, kind: "purge" | "delete-mailbox" | "restore" | "import" | "unknown", time: string, actor: string,
+ *   mailbox: string | null, folder: string | null, messages_removed: number, messages_restored: number, rewind_point: string,
  *   cancelled_by: string[], incomplete_cancellations?: string[]}} Operation
  */
 

@@ -4,9 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The requests for one mailbox's Sieve scripts. Each change returns what {@link #listScripts} does afterwards. */
-public record MailboxScripts(AdminClient client, String address) {
+/** The requests for one mailbox's Sieve scripts. Each change returns what {@link #listScripts} does afterwards.
+ *
+ * @param operationId the import that the changes belong to, or null
+ */
+public record MailboxScripts(
+        AdminClient client, String address, @Nullable String operationId) {
+    public MailboxScripts(AdminClient client, String address) {
+        this(client, address, null);
+    }
+
     /** Returns {@code away} for {@code away.sieve}, and {@code dovecot} for {@code .dovecot.sieve}. */
     public static String getDefaultName(Path file) {
         return String.valueOf(file.getFileName()).replaceAll("^\\.|\\.sieve$", "");
@@ -44,7 +53,7 @@ public record MailboxScripts(AdminClient client, String address) {
     public JsonNode activateScript(String name, boolean isImport) throws IOException, InterruptedException {
         return client.send(
                 "PUT",
-                Resource.of("mailboxes", address, "active-script"),
+                Resource.of("mailboxes", address, "active-script").with("operation_id", operationId),
                 Json.createObject().put("name", name).put("import", isImport));
     }
 
@@ -53,6 +62,6 @@ public record MailboxScripts(AdminClient client, String address) {
     }
 
     private Resource getResource(String name) {
-        return Resource.of("mailboxes", address, "scripts", name);
+        return Resource.of("mailboxes", address, "scripts", name).with("operation_id", operationId);
     }
 }

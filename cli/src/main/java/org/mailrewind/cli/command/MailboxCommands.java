@@ -43,6 +43,7 @@ import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.server.config.ByteSize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -193,6 +194,48 @@ final class MailboxCommands extends BaseCommand {
     }
 
     @Command(
+            name = "deleted",
+            description = "List the removed mail and folders that `mailbox restore` can bring back, newest first.")
+    void listDeletedMail(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Mixin DeletedMailOptions options,
+            @Option(names = "--limit", paramLabel = "N", description = "The messages to list. Default: 100.") @Nullable
+                    Integer limit)
+            throws IOException, InterruptedException {
+        printResult(
+                getClient()
+                        .get(options.addTo(Resource.of("mailboxes", address, "deleted"))
+                                .with("limit", limit)),
+                DeletedMailText::formatListing);
+    }
+
+    @Command(
+            name = "restore",
+            description = "Bring back removed mail and folders. It only adds, and adds nothing when repeated.")
+    int restoreMail(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Mixin DeletedMailOptions options,
+            @Option(
+                            names = "--into",
+                            paramLabel = "NAME",
+                            description =
+                                    "Put all messages into this folder. Default: each into the folder that it left.")
+                    @Nullable
+                    String destination,
+            @Option(names = "--dry-run", description = "Count what would return, and change nothing.") boolean dryRun)
+            throws IOException, InterruptedException {
+        JsonNode result = getClient()
+                .post(
+                        Resource.of("mailboxes", address, "restores"),
+                        options.toJson().put("into", destination).put("dry_run", dryRun));
+        if (dryRun) {
+            printResult(result, DeletedMailText::formatDryRun);
+            return ExitCode.OK;
+        }
+        return printOperation(waitForOperation(result));
+    }
+
+    @Command(
             name = "set-password",
             description = "Set a password, read from the terminal or from the first line of standard input.")
     void setPassword(
@@ -340,14 +383,24 @@ final class MailboxCommands extends BaseCommand {
             settings.addFiles(maildir);
         }
         getClient().waitForUpgrade("import");
+        JsonNode operation =
+                waitForOperation(getClient().post(Resource.of("mailboxes", address, "imports"), Json.createObject()));
+        String operationId = operation.path("operation_id").asText();
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
-            result = new Importer(getClient(), address, keepsUids ? ExportedUids.KEEP : ExportedUids.RENEW, progress)
+            result = new Importer(
+                            getClient(),
+                            address,
+                            operationId,
+                            keepsUids ? ExportedUids.KEEP : ExportedUids.RENEW,
+                            progress)
                     .importFolders(folders);
         }
         ScriptImporter.Result scripts =
-                ScriptImporter.importScripts(settings, new MailboxScripts(getClient(), address));
-        result.put("scripts", scripts.importedCount());
+                ScriptImporter.importScripts(settings, new MailboxScripts(getClient(), address, operationId));
+        result.put("scripts", scripts.importedCount())
+                .put("operation_id", operationId)
+                .set("rewind_point", operation.path("rewind_point"));
         scripts.errors()
                 .forEach((file, effect) -> result.withArrayProperty("failures")
                         .addObject()
@@ -355,7 +408,8 @@ final class MailboxCommands extends BaseCommand {
                         .put("error", effect + "; --mail-only accepts that"));
         printResult(
                 result,
-                _ -> formatFields(result, "folders", "imported", "existing", "scripts", "warnings")
+                _ -> formatFields(result, "operation_id", "folders", "imported", "existing", "scripts", "warnings")
+                        + formatRevertHint(operation) + "\n"
                         + formatSection("Not imported", result.path("failures"), "source", "error"));
         return reportFailures(result, "imported");
     }
@@ -404,6 +458,8 @@ final class MailboxCommands extends BaseCommand {
     }
 
     private int printOperation(JsonNode operation) {
+        String countField =
+                operation.path("kind").asText().equals("restore") ? "messages_restored" : "messages_removed";
         if (operation.hasNonNull("error")) {
             printResult(operation, result -> formatFields(result, "operation_id", "kind"));
             getErrorOutput().println("mailrewind: " + formatValue(operation.path("error")));
@@ -411,9 +467,13 @@ final class MailboxCommands extends BaseCommand {
         }
         printResult(
                 operation,
-                result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", "messages_removed")
-                        + "To revert it: mailrewind undo run --to " + formatValue(result.path("rewind_point"))
-                        + " --cancel-operation " + formatValue(result.path("operation_id")));
+                result -> formatFields(result, "operation_id", "kind", "mailbox", "folder", countField)
+                        + formatRevertHint(result));
         return ExitCode.OK;
+    }
+
+    private static String formatRevertHint(JsonNode operation) {
+        return "To revert it: mailrewind undo run --to " + formatValue(operation.path("rewind_point"))
+                + " --cancel-operation " + formatValue(operation.path("operation_id"));
     }
 }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.mailrewind.cli.api.Resource;
 import picocli.CommandLine.Command;
 
-@Command(name = "operation", description = "Show purges and mailbox deletions.")
+@Command(name = "operation", description = "Show purges, mailbox deletions, restores and imports.")
 final class OperationCommands extends BaseCommand {
     @Command(name = "list", description = "List the operations that `undo run --cancel-operation` can cancel.")
     void listOperations() throws IOException, InterruptedException {
@@ -21,6 +21,7 @@ final class OperationCommands extends BaseCommand {
                         "mailbox",
                         "folder",
                         "messages_removed",
+                        "messages_restored",
                         "rewind_point",
                         "cancelled_by",
                         "incomplete_cancellations"));

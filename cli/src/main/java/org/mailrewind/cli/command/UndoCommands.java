@@ -109,13 +109,14 @@ final class UndoCommands extends BaseCommand {
         @Option(
                 names = "--cancel-operation",
                 paramLabel = "ID",
-                description = "Cancel a purge or a mailbox deletion. Repeatable.")
+                description = "Cancel a purge, a mailbox deletion, a restore or an import. Repeatable.")
         List<String> operationIds = new ArrayList<>();
 
         @Option(
                 names = "--cancel-client",
                 paramLabel = "IP",
-                description = "Cancel the IMAP writes from this address. Repeatable.")
+                description =
+                        "Cancel the IMAP writes from this address, or from a network such as 192.0.2.0/24. Repeatable.")
         List<String> clientAddresses = new ArrayList<>();
 
         @Option(

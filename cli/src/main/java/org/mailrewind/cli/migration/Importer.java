@@ -65,6 +65,7 @@ public final class Importer {
 
     private final AdminClient client;
     private final String address;
+    private final @Nullable String operationId;
     private final ProgressBar progress;
     private final ExportedUids exportedUids;
     private final ArrayNode warnings = Json.createArray(List.of());
@@ -74,10 +75,17 @@ public final class Importer {
     private long existingCount;
     private int renewedFolderCount;
 
-    public Importer(AdminClient client, String address, ExportedUids exportedUids, ProgressBar progress) {
+    /** @param operationId null if no undo needs to cancel the import */
+    public Importer(
+            AdminClient client,
+            String address,
+            @Nullable String operationId,
+            ExportedUids exportedUids,
+            ProgressBar progress) {
         this.exportedUids = exportedUids;
         this.client = client;
         this.address = address;
+        this.operationId = operationId;
         this.progress = progress;
     }
 
@@ -167,9 +175,7 @@ public final class Importer {
 
     private void importSubscription(String name) throws IOException, InterruptedException {
         try {
-            client.post(
-                    Resource.of("mailboxes", address, "subscriptions"),
-                    Json.createObject().put("name", name));
+            client.post(getResource("subscriptions"), Json.createObject().put("name", name));
         } catch (ApiException e) {
             rethrowUnlessSourceError(e);
             warnings.add(name + ": its subscription, which has no folder, is omitted: " + e.getMessage());
@@ -298,7 +304,7 @@ public final class Importer {
         String flags = String.join(" ", message.flags());
         byte[] flagBytes = flags.getBytes(StandardCharsets.UTF_8);
         boolean hasFlagsInBody = flagBytes.length > MAX_QUERY_FLAGS_BYTES;
-        Resource resource = Resource.of("mailboxes", address, "messages")
+        Resource resource = getResource("messages")
                 .with("folder", folder.name())
                 .with("source_id", sourceId)
                 .with(
@@ -355,6 +361,10 @@ public final class Importer {
                 .put("uid_validity", uidValidity == 0 ? null : uidValidity)
                 .put("uid_next", uidNext == 0 ? null : uidNext)
                 .put("reserved_uid_next", reservedUidNext == 0 ? null : reservedUidNext);
-        return client.post(Resource.of("mailboxes", address, "folders"), body);
+        return client.post(getResource("folders"), body);
+    }
+
+    private Resource getResource(String name) {
+        return Resource.of("mailboxes", address, name).with("operation_id", operationId);
     }
 }

@@ -102,7 +102,12 @@ final class Leadership {
         if (stopped) {
             return CompletableFuture.failedFuture(createLeaderChangeError());
         }
-        if (!(command.hasOpenUndo() || command.hasPurge() || command.hasDeleteMailbox()) || monitor.hasClockOffsets()) {
+        if (!(command.hasOpenUndo()
+                        || command.hasPurge()
+                        || command.hasDeleteMailbox()
+                        || command.hasRestore()
+                        || command.hasStartImport())
+                || monitor.hasClockOffsets()) {
             return logCommand(command);
         }
         CompletableFuture<Void> delay = new CompletableFuture<>();

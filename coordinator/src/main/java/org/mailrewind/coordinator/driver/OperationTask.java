@@ -6,13 +6,15 @@ import java.util.Map;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.coordinator.driver.ShardTask.Next;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.OperationResult;
+import org.mailrewind.coordinator.state.Operations;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 
-/** Runs a purge or a mailbox deletion, page by page, on the shards that it concerns. */
+/** Runs an operation, page by page, on the shards that it concerns. */
 final class OperationTask implements ShardTask {
     private final Operation operation;
     private final Environment environment;
@@ -28,9 +30,7 @@ final class OperationTask implements ShardTask {
 
     @Override
     public int[] listShards() {
-        String address = operation.hasPurge()
-                ? operation.getPurge().getAddress()
-                : operation.getDeleteMailbox().getAddress();
+        String address = Operations.getMailboxAddress(operation);
         return address.isEmpty()
                 ? environment.listShards()
                 : new int[] {MailboxId.of(new Address(address)).getShardIndex(environment.getShardCount())};
@@ -40,9 +40,12 @@ final class OperationTask implements ShardTask {
     public ControlRequest.Builder createRequest(int shard) {
         ControlRequest.Builder request =
                 ControlRequest.newBuilder().setPage(nextPages.getOrDefault(shard, ByteString.EMPTY));
-        return operation.hasPurge()
-                ? request.setPurge(operation.getPurge().toBuilder().setAcceptedMs(getLatestAcceptanceMs()))
-                : request.setDeleteMailbox(operation.getDeleteMailbox());
+        return switch (operation.getKindCase()) {
+            case PURGE -> request.setPurge(operation.getPurge().toBuilder().setAcceptedMs(getLatestAcceptanceMs()));
+            case RESTORE -> request.setRestore(operation.getRestore());
+            case START_IMPORT -> request.setStartImport(operation.getStartImport());
+            case DELETE_MAILBOX, KIND_NOT_SET -> request.setDeleteMailbox(operation.getDeleteMailbox());
+        };
     }
 
     /** Returns the latest time that any node had when the coordinator accepted the operation. */

@@ -21,6 +21,8 @@ final class TaskRunner {
     private static final long RETRY_DELAY_MS = 250;
     /** After this long without an answer, beyond any requested wait, a shard is reported as blocked. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    /** Each page of a restore reads its mailbox's whole history. */
+    private static final Duration RESTORE_CALL_TIMEOUT = Duration.ofSeconds(30);
 
     private final ShardTask task;
     private final Environment environment;
@@ -53,7 +55,7 @@ final class TaskRunner {
         long nextPollMs = scheduler.getMonotonicMs() + Math.max(waitMs, RETRY_DELAY_MS);
         environment
                 .shards()
-                .call(request, CALL_TIMEOUT.plusMillis(waitMs))
+                .call(request, request.hasRestore() ? RESTORE_CALL_TIMEOUT : CALL_TIMEOUT.plusMillis(waitMs))
                 .whenComplete((response, error) -> scheduler.execute(
                         () -> continueShard(shard, passAnswerToTask(shard, response, error), nextPollMs)));
     }

@@ -14,6 +14,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.driver.ShardTask.Next;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -23,7 +24,7 @@ import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.UndoDirectives;
-import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.FeatureLevel;
 
 /** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
@@ -208,7 +209,8 @@ final class UndoTask implements ShardTask {
         }
         List<String> matchedClients = summary.getTotals().getMatchedClientsList();
         return undo.getRepair().getCancelledClientsList().stream()
-                .filter(client -> !matchedClients.contains(ClientAddresses.format(ClientAddresses.encode(client))))
+                .filter(client ->
+                        !matchedClients.contains(ClientNetwork.parse(client).toString()))
                 .toList();
     }
 

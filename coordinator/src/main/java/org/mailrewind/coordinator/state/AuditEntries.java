@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
@@ -37,6 +38,12 @@ final class AuditEntries {
                         "mailbox delete",
                         Names.formatOperation(id) + ": "
                                 + command.getDeleteMailbox().getAddress());
+            case RESTORE -> createEntry("mailbox restore", describeRestore(id, command.getRestore()));
+            case START_IMPORT ->
+                createEntry(
+                        "mailbox import",
+                        Names.formatOperation(id) + ": "
+                                + command.getStartImport().getAddress());
             case OPEN_UNDO -> describeOpening(id, command.getOpenUndo());
             case CHANGE_UNDO -> describeChange(id, command.getChangeUndo());
             case SET_NOTICE -> describeNotice(command.getSetNotice());
@@ -105,6 +112,14 @@ final class AuditEntries {
                 return;
             }
         }
+    }
+
+    private static String describeRestore(long id, RestoreRequest restore) {
+        return Names.formatOperation(id) + ": " + restore.getAddress()
+                + (restore.getFolder().isEmpty() ? "" : " --folder " + restore.getFolder())
+                + (restore.hasSinceMs() ? " --since " + Names.formatTime(restore.getSinceMs()) : "")
+                + (restore.hasUntilMs() ? " --until " + Names.formatTime(restore.getUntilMs()) : "")
+                + (restore.getDestination().isEmpty() ? "" : " --into " + restore.getDestination());
     }
 
     private static String describePurge(long id, PurgeRequest purge) {

@@ -129,15 +129,20 @@ final class Catalog {
     long addOperation(Operation.Builder operation) {
         checkPendingCount("operations", state.getOperationsList().stream().mapToLong(Operation::getCompletedMs));
         long id = States.getNextNumber(state, States.getLastOperationId(state));
-        if (operation.hasPurge()) {
-            operation.getPurgeBuilder().setOperationId(id);
-        } else {
-            operation.getDeleteMailboxBuilder().setOperationId(id);
+        switch (operation.getKindCase()) {
+            case PURGE -> operation.getPurgeBuilder().setOperationId(id);
+            case RESTORE -> operation.getRestoreBuilder().setOperationId(id);
+            case START_IMPORT -> operation.getStartImportBuilder().setOperationId(id);
+            case DELETE_MAILBOX, KIND_NOT_SET ->
+                operation.getDeleteMailboxBuilder().setOperationId(id);
         }
         state.addOperations(operation.setId(id).setOrigin(origin).setRewindTimeMs(origin.getTimeMs() - clockSkewMs));
-        if (state.getOperationsCount() > MAX_OPERATION_COUNT
-                && state.getOperations(0).getCompletedMs() != 0) {
-            state.removeOperations(0);
+        if (state.getOperationsCount() > MAX_OPERATION_COUNT) {
+            // A migration has an import per mailbox, which must not displace the operations that removed mail.
+            int index = Commands.findOldestOfLargestGroup(state.getOperationsList(), Operations::addsMail);
+            if (state.getOperations(index).getCompletedMs() != 0) {
+                state.removeOperations(index);
+            }
         }
         return id;
     }

@@ -181,7 +181,7 @@ public final class Commands {
     }
 
     /** Chooses what to evict from a full list, so that a flood of one kind of item displaces only its own kind. */
-    private static <T> int findOldestOfLargestGroup(List<T> items, Function<T, Object> classifier) {
+    static <T> int findOldestOfLargestGroup(List<T> items, Function<T, Object> classifier) {
         List<Object> groups = items.stream().map(classifier).toList();
         Map<Object, Long> counts = groups.stream().collect(groupingBy(group -> group, LinkedHashMap::new, counting()));
         return groups.indexOf(
@@ -203,6 +203,9 @@ public final class Commands {
             case PURGE -> id = catalog.addOperation(Operation.newBuilder().setPurge(command.getPurge()));
             case DELETE_MAILBOX ->
                 id = catalog.addOperation(Operation.newBuilder().setDeleteMailbox(command.getDeleteMailbox()));
+            case RESTORE -> id = catalog.addOperation(Operation.newBuilder().setRestore(command.getRestore()));
+            case START_IMPORT ->
+                id = catalog.addOperation(Operation.newBuilder().setStartImport(command.getStartImport()));
             case OPEN_UNDO -> id = undos.open(command.getOpenUndo());
             case CHANGE_UNDO -> id = undos.change(command.getChangeUndo());
             case SET_NOTICE -> {

@@ -91,9 +91,7 @@ public final class CommittedUndos {
     }
 
     private List<Long> listCancellationIds(Operation operation, boolean isComplete) {
-        String address = operation.hasPurge()
-                ? operation.getPurge().getAddress()
-                : operation.getDeleteMailbox().getAddress();
+        String address = Operations.getMailboxAddress(operation);
         List<Undo> cancellations = undos.stream()
                 .filter(undo -> undo.getRepair().getCancelledOperationsList().contains(operation.getId()))
                 .filter(undo -> address.isEmpty() ? isInForce(undo) : isInForce(undo, address))

@@ -11,7 +11,7 @@ import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Origin;
 
 /**
- * Lists the purges and mailbox deletions that a shard has applied and a recovery has dropped from the coordinator's log,
+ * Lists the operations that a shard has applied and a recovery has dropped from the coordinator's log,
  * so that an undo can cancel them. They count as completed, so they remove nothing more.
  */
 public final class LostOperations {
@@ -69,10 +69,16 @@ public final class LostOperations {
             operation.setPurge(part.getPurge());
         } else if (part.hasDeleteMailbox()) {
             operation.setDeleteMailbox(part.getDeleteMailbox());
+        } else if (part.hasRestore()) {
+            operation.setRestore(part.getRestore());
+        } else if (part.hasStartImport()) {
+            operation.setStartImport(part.getStartImport());
         }
         if (!part.getIsFinished()) {
-            operation.setError(
-                    "a recovery of the coordinator has stopped this purge; repeat it to remove the remaining messages");
+            operation.setError("a recovery of the coordinator has stopped this "
+                    + (part.hasRestore()
+                            ? "restore; repeat it for the remaining messages"
+                            : "purge; repeat it to remove the remaining messages"));
         }
     }
 

@@ -29,7 +29,7 @@ public final class NoticeCommands {
     public static NoticeSettings getSettings(CoordinatorStateOrBuilder state, Undo undo) {
         return state.getNoticeSettings().toBuilder()
                 .setUndo(undo.getNotice().toBuilder()
-                        .setRepairKind(classifyRepair(undo.getRepair()))
+                        .setRepairKind(classifyRepair(state, undo.getRepair()))
                         .setMentionsOfflineChanges(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4)))
                 .build();
     }
@@ -70,7 +70,7 @@ public final class NoticeCommands {
         }
     }
 
-    private static RepairKind classifyRepair(Repair repair) {
+    private static RepairKind classifyRepair(CoordinatorStateOrBuilder state, Repair repair) {
         List<RepairKind> kinds = new ArrayList<>();
         if (repair.hasFilterSource() || repair.hasRescan()) {
             kinds.add(RepairKind.REPAIR_KIND_FILTER);
@@ -79,7 +79,11 @@ public final class NoticeCommands {
             kinds.add(RepairKind.REPAIR_KIND_CANCELLED_CLIENT);
         }
         if (repair.getCancelledOperationsCount() > 0) {
-            kinds.add(RepairKind.REPAIR_KIND_CANCELLED_OPERATION);
+            // The wording of a cancelled operation says that deleted mail is back.
+            boolean removesMail = repair.getCancelledOperationsList().stream()
+                    .flatMap(id -> States.findOperation(state, id).stream())
+                    .anyMatch(Operations::addsMail);
+            kinds.add(removesMail ? RepairKind.REPAIR_KIND_GENERAL : RepairKind.REPAIR_KIND_CANCELLED_OPERATION);
         }
         return kinds.size() == 1 && repair.getRevertedUndosCount() == 0
                 ? kinds.getFirst()

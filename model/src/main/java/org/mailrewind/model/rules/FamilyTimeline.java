@@ -1,7 +1,10 @@
 package org.mailrewind.model.rules;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Verb;
@@ -20,6 +23,9 @@ public final class FamilyTimeline {
 
     private DuplicateLimits limits = DuplicateLimits.NONE;
 
+    /** Rule 13's emails, or null without any. */
+    private @Nullable Set<EmailId> revokedIds;
+
     /** Takes ownership of {@code family}. */
     FamilyTimeline(Family family) {
         this.family = family;
@@ -34,6 +40,18 @@ public final class FamilyTimeline {
 
     public Family getFamily() {
         return family;
+    }
+
+    /** Rule 13: no later verb or rule creates a message of the email, whose import is cancelled. */
+    public void revokeEmail(EmailId id) {
+        if (revokedIds == null) {
+            revokedIds = new HashSet<>(2);
+        }
+        revokedIds.add(id);
+    }
+
+    public boolean isRevoked(EmailId id) {
+        return revokedIds != null && revokedIds.contains(id);
     }
 
     public boolean hasSavedImages() {
@@ -92,7 +110,7 @@ public final class FamilyTimeline {
             Guards.returnMessage(this, context);
         }
         if (!isCancelled && (deletesEdition || !verb.operands().isEmpty()) && Verbs.isDeletion(action)) {
-            MissingMessages.reinstateReliedMessage(family, verb, before, after, hadKeptMessage, context);
+            MissingMessages.reinstateReliedMessage(this, verb, before, after, hadKeptMessage, context);
         }
         limits = limits.computeNext(family, after, context);
     }

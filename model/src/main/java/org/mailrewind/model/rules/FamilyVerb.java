@@ -17,9 +17,15 @@ import org.mailrewind.model.proto.Verb;
  * @param operands the family's messages that the verb names or covers
  * @param createsEmail whether the email of an Append, Deliver, Cutover or FollowUp belongs to the family
  * @param placements where a Deliver files its email on this timeline
+ * @param restoredOrdinals the indexes of the family's messages in a Restore
  */
 public record FamilyVerb(
-        long position, Verb verb, List<Operand> operands, boolean createsEmail, List<Placement> placements) {
+        long position,
+        Verb verb,
+        List<Operand> operands,
+        boolean createsEmail,
+        List<Placement> placements,
+        List<Integer> restoredOrdinals) {
     /**
      * A named message.
      *
@@ -64,6 +70,6 @@ public record FamilyVerb(
     }
 
     FamilyVerb withOperands(List<Operand> newOperands) {
-        return new FamilyVerb(position, verb, newOperands, createsEmail, placements);
+        return new FamilyVerb(position, verb, newOperands, createsEmail, placements, restoredOrdinals);
     }
 }

@@ -23,6 +23,7 @@ import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.Restore;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.FamilyVerb.Operand;
 
@@ -76,6 +77,7 @@ public final class LiveVerbs implements RuleContext {
         switch (verb.getActionCase()) {
             case FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE -> applyToNamedFamilies();
             case APPEND -> appendEmail(verb.getAppend());
+            case RESTORE -> restoreMessages(verb.getRestore());
             case CONFIRM_SEEN, CHANGE_SCRIPT -> {}
             case CREATE_FOLDER -> state.ensureFolder(verb.getCreateFolder().getName());
             case RENAME_FOLDER ->
@@ -148,6 +150,16 @@ public final class LiveVerbs implements RuleContext {
         update.writeMessage(state, MessageId.of(position, 0), true);
     }
 
+    private void restoreMessages(Restore restore) {
+        for (int ordinal = 0; ordinal < restore.getMessagesCount(); ordinal++) {
+            FamilyUpdate update = applyRules(
+                    loadFamily(restore.getMessages(ordinal).getEqualMessageId()),
+                    new FamilyVerb(position, verb, List.of(), false, List.of(), List.of(ordinal)));
+            update.writeUnnamedMessages(state);
+            update.writeMessage(state, MessageId.of(position, ordinal), false);
+        }
+    }
+
     private void deleteFolder(DeleteFolder delete) {
         applyToNamedFamilies();
         if (!delete.getPartial() && state.hasFolder(delete.getName())) {
@@ -178,7 +190,10 @@ public final class LiveVerbs implements RuleContext {
     }
 
     private FamilyUpdate applyRules(Family before, List<Operand> operands) {
-        FamilyVerb familyVerb = new FamilyVerb(position, verb, operands, verb.hasAppend(), List.of());
+        return applyRules(before, new FamilyVerb(position, verb, operands, verb.hasAppend(), List.of(), List.of()));
+    }
+
+    private FamilyUpdate applyRules(Family before, FamilyVerb familyVerb) {
         FamilyTimeline timeline = new FamilyTimeline(before.createCopy());
         returnedId = null;
         timeline.applyLiveVerb(familyVerb, before, this);

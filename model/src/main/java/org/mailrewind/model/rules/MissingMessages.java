@@ -26,6 +26,7 @@ final class MissingMessages {
             if (!family.hasMessage(operand.id())) {
                 hasAllOperands = false;
                 boolean isIgnored = Verbs.isRemoval(verb.verb())
+                        || timeline.isRevoked(operand.emailId())
                         || (verb.verb().hasFetch() && (!family.isEmpty() || family.getGuard() != null));
                 if (!isIgnored) {
                     supplyMessage(timeline, operand, live, context);
@@ -44,7 +45,7 @@ final class MissingMessages {
         if (family.isEmpty()) {
             Guards.returnMessage(timeline, context);
         }
-        Message unmatched = findUnmatched(family, operand.emailId(), operand.observedFolder(), live, context);
+        Message unmatched = findUnmatched(family, operand.emailId(), operand.observedFolder(), live, 0, context);
         if (unmatched != null) {
             replaceIds(family, unmatched.id(), operand);
             if (timeline.savedImages != null) {
@@ -71,12 +72,17 @@ final class MissingMessages {
         }
     }
 
-    /** Returns a message with the bytes of {@code emailId} that {@code live} lacks: one in {@code folder} if possible, and then the oldest. */
+    /**
+     * Returns a message with the bytes of {@code emailId} that {@code live} lacks: one in {@code folder} if possible, and then the oldest.
+     *
+     * @param excludedPosition the verb whose own messages are no candidates, or zero
+     */
     static @Nullable Message findUnmatched(
-            Family family, EmailId emailId, String folder, Family live, RuleContext context) {
+            Family family, EmailId emailId, String folder, Family live, long excludedPosition, RuleContext context) {
         Message oldest = null;
         for (Message message : family.listMessages()) {
             if (!live.hasMessage(message.id())
+                    && message.id().getPosition() != excludedPosition
                     && context.getContentId(message.emailId()) == context.getContentId(emailId)) {
                 if (message.folder().equals(folder)) {
                     return message;
@@ -90,15 +96,16 @@ final class MissingMessages {
     /**
      * Rule 10: a user who deletes one message may be relying on another.
      *
-     * @param hadKeptMessage whether {@code family} had a kept message before {@code deletion}
+     * @param hadKeptMessage whether {@code timeline} had a kept message before {@code deletion}
      */
     static void reinstateReliedMessage(
-            Family family,
+            FamilyTimeline timeline,
             FamilyVerb deletion,
             Family liveBefore,
             Family liveAfter,
             boolean hadKeptMessage,
             RuleContext context) {
+        Family family = timeline.family;
         if (family.getGuard() != null || family.hasKeptMessage() || liveAfter.isEmpty()) {
             return;
         }
@@ -106,7 +113,9 @@ final class MissingMessages {
         Predicate<Message> isLacking = message -> !family.hasMessage(message.id())
                 || (hadKeptMessage && message.isKept() && liveBefore.findKeptFolder(message.id()) != null);
         liveAfter.listMessages().stream()
-                .filter(message -> !namedIds.contains(message.id()) && isLacking.test(message))
+                .filter(message -> !namedIds.contains(message.id())
+                        && !timeline.isRevoked(message.emailId())
+                        && isLacking.test(message))
                 .min(Comparator.comparing((Message message) -> !message.isKept())
                         .thenComparing(Message::id))
                 .ifPresent(message -> {

@@ -17,6 +17,8 @@ import org.mailrewind.model.proto.DeleteFolder;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.RenameFolder;
+import org.mailrewind.model.proto.Restore;
+import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.FamilyVerb.Operand;
@@ -37,6 +39,9 @@ record VerbEffects(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleCo
         Verb action = verb.verb();
         if (action.getFollowUp().getReplacedMessageId() != 0) {
             removeNotice(new MessageId(action.getFollowUp().getReplacedMessageId()));
+        }
+        for (int ordinal : verb.restoredOrdinals()) {
+            restoreMessage(action.getRestore(), ordinal);
         }
         if (verb.createsEmail()) {
             switch (action.getActionCase()) {
@@ -182,10 +187,24 @@ record VerbEffects(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleCo
         }
     }
 
+    private void restoreMessage(Restore restore, int ordinal) {
+        RestoredMessage restored = restore.getMessages(ordinal);
+        EmailId emailId = new EmailId(restored.getEmailId());
+        if (!timeline.isRevoked(emailId)) {
+            addAgain(new Message(
+                    MessageId.of(verb.position(), ordinal),
+                    emailId,
+                    restore.getDestination(),
+                    restored.getFlags(),
+                    false,
+                    0));
+        }
+    }
+
     /** Rule 6: {@code message} replaces one that the live mailbox had lost. */
     private void addAgain(Message message) {
-        Message replaced =
-                MissingMessages.findUnmatched(timeline.family, message.emailId(), message.folder(), live, context);
+        Message replaced = MissingMessages.findUnmatched(
+                timeline.family, message.emailId(), message.folder(), live, verb.position(), context);
         if (replaced == null) {
             putMessage(message);
             return;

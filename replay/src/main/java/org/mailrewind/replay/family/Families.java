@@ -16,6 +16,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Verb;
@@ -120,6 +121,12 @@ public final class Families {
     public @Nullable FamilyResult findResult(long emailId) {
         FamilyReplay family = table.findFamily(emailId);
         return family == null ? null : family.computeResult(context);
+    }
+
+    /** Returns whether rule 13 revokes the email. */
+    public boolean isRevoked(EmailId id) {
+        FamilyReplay family = table.findFamily(id.value());
+        return family != null && family.isRevoked(id);
     }
 
     public @Nullable DeliveredMessage findDeliveredMessage(MessageId id) {

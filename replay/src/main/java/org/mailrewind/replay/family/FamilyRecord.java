@@ -39,7 +39,16 @@ final class FamilyRecord {
                 verb,
                 listOperands(verb, live),
                 createsEmail,
-                verb.hasDeliver() ? planner.findPlacements(outline.readDelivery()) : List.of());
+                verb.hasDeliver() ? planner.findPlacements(outline.readDelivery()) : List.of(),
+                verb.hasRestore() ? listRestoredOrdinals(outline.getPosition()) : List.of());
+    }
+
+    private List<Integer> listRestoredOrdinals(long position) {
+        return images.stream()
+                .map(image -> new MessageId(image.getMessageId()))
+                .filter(id -> id.getPosition() == position)
+                .map(MessageId::getOrdinal)
+                .toList();
     }
 
     private List<Operand> listOperands(Verb verb, Family live) {

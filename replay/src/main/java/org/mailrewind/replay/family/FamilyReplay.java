@@ -93,11 +93,25 @@ final class FamilyReplay {
         if (record.getVerb().hasCutover() || record.getVerb().hasRenameFolder()) {
             delivered = null;
         }
+        if (cancellingUndo != 0 && part.createsEmail && record.getOperationId() != 0) {
+            revokeImport(new EmailId(record.getPosition()));
+        }
         context.messageCount -= getMessageCount();
         timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);
         live = after;
         context.messageCount += getMessageCount();
         cachedResult = null;
+    }
+
+    /** Rule 13. The owner knows the bytes of an import that joined one of the owner's families. */
+    private void revokeImport(EmailId id) {
+        if (id.value() == firstEmailId || timeline.isRevoked(new EmailId(firstEmailId))) {
+            timeline.revokeEmail(id);
+        }
+    }
+
+    boolean isRevoked(EmailId id) {
+        return timeline.isRevoked(id);
     }
 
     FamilyResult computeResult(ReplayContext context) {

@@ -111,7 +111,8 @@ public final class Plan {
         }
         long position = outline.getPosition();
         switch (outline.getAction()) {
-            case APPEND, COPY, MOVE, CREATE_FOLDER -> folders.setExistence(outline.readActionFolder(), true, position);
+            case APPEND, COPY, MOVE, RESTORE, CREATE_FOLDER ->
+                folders.setExistence(outline.readActionFolder(), true, position);
             case RENAME_FOLDER -> {
                 RenameFolder rename = outline.parseRecord().getVerb().getRenameFolder();
                 folders.setExistence(rename.getSource(), rename.getSource().equals(rename.getDestination()), position);

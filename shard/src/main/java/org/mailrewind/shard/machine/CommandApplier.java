@@ -85,7 +85,9 @@ final class CommandApplier {
             case UNDO -> undoApplier.apply(command.getUndo(), new ShardTransaction(shard));
             case PURGE -> new ControlCommands(shard).purge(command.getPurge());
             case START_PURGE -> new ControlCommands(shard).startPurge(command.getStartPurge());
-            case FINISH_PURGE -> new ControlCommands(shard).finishPurge(command.getFinishPurge());
+            case START_RESTORE -> new RestoreCommands(shard).start(command.getStartRestore());
+            case RESTORE -> new RestoreCommands(shard).restore(command.getRestore());
+            case FINISH_OPERATION -> new ControlCommands(shard).finishOperation(command.getFinishOperation());
             case ADVANCE_HORIZON -> advanceHorizon(command.getAdvanceHorizon());
             case RECLAIM -> reclaimRows(command.getReclaim());
             case SETTLE_STAGE -> shard.settleStage(new MailboxId(command.getSettleStage()));
@@ -189,7 +191,11 @@ final class CommandApplier {
         MailboxWriter mailbox = isExemptFromRevocation(request)
                 ? Refusals.requireMailbox(stored, request.getAddress())
                 : Refusals.requireMailbox(stored, request);
-        VerbLog log = new VerbLog(shard, mailbox, ClientAddresses.encode(request.getClientAddress()), 0);
+        if (request.getOperationId() != 0) {
+            new ControlCommands(shard).recordImportWrite(request.getOperationId(), request.getAddress());
+        }
+        VerbLog log = new VerbLog(
+                shard, mailbox, ClientAddresses.encode(request.getClientAddress()), request.getOperationId());
         long truncationUid = Integer.toUnsignedLong(command.getTruncationUid());
         MessageCommands messages = new MessageCommands(log, truncationUid);
         return switch (request.getOperationCase()) {

@@ -8,6 +8,7 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.ImportRequest;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.ShardOperation;
@@ -45,6 +46,7 @@ final class ControlCommands {
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
             case SET_ALIAS -> setAlias(request.getSetAlias());
             case DELETE_MAILBOX -> deleteMailboxOnce(request.getDeleteMailbox(), response);
+            case START_IMPORT -> startImport(request.getStartImport());
             case CATCH_UP -> new GapCommands(shard).catchUp(request.getCatchUp());
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a logged operation");
         }
@@ -91,9 +93,31 @@ final class ControlCommands {
         return ControlResponse.getDefaultInstance();
     }
 
-    ControlResponse finishPurge(long id) {
+    ControlResponse finishOperation(long id) {
         shard.putOperation(id, shard.getOperation(id).finish());
         return ControlResponse.getDefaultInstance();
+    }
+
+    private void startImport(ImportRequest request) {
+        long id = request.getOperationId();
+        shard.putOperation(
+                id, shard.getOperation(id).startAt(shard.getPosition(), encodeImport(id, request.getAddress())));
+    }
+
+    /** Refuses a write that no undo of the import {@code id} would reach. */
+    void recordImportWrite(long id, String address) {
+        StoredOperation operation = shard.getOperation(id);
+        if (operation.finished() || !operation.request().equals(encodeImport(id, address))) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                    "op" + id + " is no import into " + address + ", or an undo has stopped it; start a new import");
+        }
+        shard.putOperation(id, operation.addRemoved(1));
+    }
+
+    private ByteString encodeImport(long id, String address) {
+        return encodeRequest(ShardOperation.newBuilder()
+                .setStartImport(ImportRequest.newBuilder().setOperationId(id).setAddress(address)));
     }
 
     private int createMailboxes(CreateMailboxes request) {

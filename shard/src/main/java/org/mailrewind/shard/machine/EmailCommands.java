@@ -265,7 +265,8 @@ public final class EmailCommands {
             Refusals.checkQuota(mailbox, IncomingEmail.getSizeBytes(request.getContent(), summary), reservedBytes);
         }
         Refusals.checkLimit(request.getFlags().getKeywordsCount(), Flags.MAX_KEYWORD_COUNT, "keywords of a message");
-        List<Selected> source = findSource(request.getContent(), summary);
+        // An import copies no message of this mailbox, so only equal bytes give it a family.
+        List<Selected> source = log.operationId() == 0 ? findSource(request.getContent(), summary) : List.of();
         // An AdoptGuards verb takes a position, so it must precede the choice of the email's id.
         GuardAdoption.adoptSelection(mailbox, source);
         EmailId emailId = mailbox.getNextEmailId();

@@ -169,6 +169,19 @@ final class FolderCommands {
                 .build();
     }
 
+    /** Creates the folder unless it exists. It subscribes to a new one, because many clients show no other. */
+    void ensureSubscribedFolder(String name) {
+        if (folders.find(name) == null) {
+            createWithAncestors(name);
+            if (!folders.isSubscribed(name) && folders.getSubscriptionCount() < FolderNames.MAX_FOLDER_COUNT) {
+                subscribe(SubscribeRequest.newBuilder()
+                        .setName(name)
+                        .setSubscribed(true)
+                        .build());
+            }
+        }
+    }
+
     private void createWithAncestors(String name) {
         checkUnused(name);
         createAncestors(name);

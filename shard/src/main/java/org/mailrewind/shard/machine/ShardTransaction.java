@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.MailboxDiff;
@@ -14,6 +15,7 @@ import org.mailrewind.shard.proto.CutoverNotice;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredOperation;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.cutover.PartApplier;
 
@@ -37,6 +39,14 @@ public final class ShardTransaction {
 
     public void deleteRow(ByteString key) {
         shard.deleteExtensionRow(key);
+    }
+
+    /** Refuses the operation's further writes, which would follow the cutover of an undo that cancels it. */
+    public void stopOperation(long id) {
+        StoredOperation operation = shard.getOperation(id);
+        if (operation.started() && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            shard.putOperation(id, operation.finish());
+        }
     }
 
     /** Activates a filter, unless its version is not higher than the active one. */

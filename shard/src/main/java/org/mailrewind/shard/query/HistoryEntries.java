@@ -84,6 +84,9 @@ final class HistoryEntries {
             case COPY -> messages.describeMessages() + " to " + verb.getCopy().getDestination();
             case MOVE -> messages.describeMessages() + " to " + verb.getMove().getDestination();
             case EXPUNGE, PURGE -> messages.describeMessages();
+            case RESTORE ->
+                formatCount(verb.getRestore().getMessagesCount(), "message") + " to "
+                        + verb.getRestore().getDestination();
             case CREATE_FOLDER -> verb.getCreateFolder().getName();
             case RENAME_FOLDER ->
                 verb.getRenameFolder().getSource() + " to "

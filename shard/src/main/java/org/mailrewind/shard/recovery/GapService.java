@@ -328,8 +328,9 @@ public final class GapService {
         return request.toBuilder()
                 .setId(id)
                 .setRewindTimeMs(purge.hasAcceptedMs() ? Math.min(purge.getAcceptedMs(), firstVerbMs) : firstVerbMs)
-                .setMessagesRemoved(stored.removedCount() - (request.hasDeleteMailbox() ? 1 : 0))
-                .setIsFinished(stored.finished())
+                .setMessagesRemoved(
+                        request.hasStartImport() ? 0 : stored.removedCount() - (request.hasDeleteMailbox() ? 1 : 0))
+                .setIsFinished(stored.finished() || request.hasStartImport())
                 .build();
     }
 

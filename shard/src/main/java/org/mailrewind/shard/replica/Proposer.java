@@ -115,8 +115,8 @@ public final class Proposer {
     /** The coordinator repeats lost filters, snapshots and undos, but none of these. */
     private static boolean isOperatorWrite(Command command) {
         return switch (command.getControl().getOperationCase()) {
-            case CREATE_MAILBOXES, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> true;
-            default -> command.hasPurge();
+            case CREATE_MAILBOXES, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX, START_IMPORT -> true;
+            default -> command.hasPurge() || command.hasRestore();
         };
     }
 

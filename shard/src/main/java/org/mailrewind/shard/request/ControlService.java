@@ -10,20 +10,24 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.CreateMailboxes;
 import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.shard.filter.FilterEvaluator;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.RestoreMessages;
 import org.mailrewind.shard.query.ControlQueries;
 import org.mailrewind.shard.query.PurgeQuery;
 import org.mailrewind.shard.replica.RequestDeadline;
 import org.mailrewind.shard.replica.WorkerPool;
+import org.mailrewind.shard.restore.RestoreQuery;
 import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.store.ShardView;
 
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
 public final class ControlService {
     private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
+    private static final ByteString NEXT_RESTORE_PAGE = ByteString.copyFromUtf8("next");
 
     /** The admin API and the coordinator have stopped waiting for a scan by then. */
     private static final Duration SCAN_QUEUE_TIMEOUT = Duration.ofSeconds(15);
@@ -62,9 +66,12 @@ public final class ControlService {
                                 pool)
                         .thenCompose(_ -> logCommand(request));
             // A point is resolved in the log, where no entry with an earlier time can follow it.
-            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX -> logCommand(request);
+            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX, START_IMPORT ->
+                logCommand(request);
             case CREATE_MAILBOXES -> createMailboxes(request);
             case PURGE -> purge(request);
+            case RESTORE -> restore(request);
+            case LIST_DELETED_MAIL -> scan(view -> RestoreQuery.listDeletedMail(view, request.getListDeletedMail()));
             case PREVIEW_PURGE ->
                 scan(view -> PurgeQuery.countPage(view, request.getPreviewPurge(), request.getPage()));
             case GET_RETENTION,
@@ -115,28 +122,50 @@ public final class ControlService {
                         .build());
     }
 
-    /** The count is the operation's stored total, because the answers to earlier attempts may have been lost. */
     private CompletableFuture<ControlResponse> purge(ControlRequest request) {
         PurgeRequest purge = request.getPurge();
-        long operationId = purge.getOperationId();
-        return logPurgeBoundary(request.getPage(), Command.newBuilder().setStartPurge(purge))
+        return logOperationBoundary(request.getPage(), Command.newBuilder().setStartPurge(purge))
                 .thenCompose(_ -> scan(view -> PurgeQuery.selectPage(view, purge, request.getPage())))
                 .thenCompose(page -> waitForAll(page.commands().stream()
                                 .map(command -> logCommand(Command.newBuilder().setPurge(command)))
                                 .toList())
-                        .thenCompose(_ -> logPurgeBoundary(
-                                page.nextPage(), Command.newBuilder().setFinishPurge(operationId)))
-                        .thenApplyAsync(
-                                _ -> ControlResponse.newBuilder()
-                                        .setCount(replica.read(view -> view.getOperation(operationId))
-                                                .removedCount())
-                                        .setNextPage(page.nextPage())
-                                        .build(),
-                                pool));
+                        .thenCompose(_ -> finishPage(purge.getOperationId(), page.nextPage())));
+    }
+
+    /** Each page selects what is still missing, so the last is an empty one. */
+    private CompletableFuture<ControlResponse> restore(ControlRequest request) {
+        RestoreRequest restore = request.getRestore();
+        return logOperationBoundary(request.getPage(), Command.newBuilder().setStartRestore(restore))
+                .thenCompose(_ -> scan(view -> RestoreQuery.selectPage(view, restore)))
+                .thenCompose(commands -> logInSequence(commands)
+                        .thenCompose(_ -> finishPage(
+                                restore.getOperationId(), commands.isEmpty() ? ByteString.EMPTY : NEXT_RESTORE_PAGE)));
+    }
+
+    /** Other writes apply between the commands. */
+    private CompletableFuture<ControlResponse> logInSequence(List<RestoreMessages> commands) {
+        CompletableFuture<ControlResponse> last =
+                CompletableFuture.completedFuture(ControlResponse.getDefaultInstance());
+        for (RestoreMessages command : commands) {
+            last = last.thenComposeAsync(_ -> logCommand(Command.newBuilder().setRestore(command)), pool);
+        }
+        return last;
+    }
+
+    /** The count is the operation's stored total, because the answers to earlier attempts may have been lost. */
+    private CompletableFuture<ControlResponse> finishPage(long operationId, ByteString nextPage) {
+        return logOperationBoundary(nextPage, Command.newBuilder().setFinishOperation(operationId))
+                .thenApplyAsync(
+                        _ -> ControlResponse.newBuilder()
+                                .setCount(replica.read(view -> view.getOperation(operationId))
+                                        .removedCount())
+                                .setNextPage(nextPage)
+                                .build(),
+                        pool);
     }
 
     /** Logs {@code command} if {@code pageToken} is empty, as it is before the first page and after the last. */
-    private CompletableFuture<ControlResponse> logPurgeBoundary(ByteString pageToken, Command.Builder command) {
+    private CompletableFuture<ControlResponse> logOperationBoundary(ByteString pageToken, Command.Builder command) {
         return pageToken.isEmpty() && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)
                 ? logCommand(command)
                 : CompletableFuture.completedFuture(ControlResponse.getDefaultInstance());

@@ -71,7 +71,7 @@ class OperationTest extends ShardFixture {
         shard.deliverMany(2, "Junk");
         PurgeRequest purge = startPurge("Junk", Long.MAX_VALUE);
         List<PurgeMessages> delayed = selectCommands(purge);
-        shard.apply(Command.newBuilder().setFinishPurge(purge.getOperationId()));
+        shard.apply(Command.newBuilder().setFinishOperation(purge.getOperationId()));
 
         shard.apply(Command.newBuilder().setPurge(delayed.getFirst()));
 

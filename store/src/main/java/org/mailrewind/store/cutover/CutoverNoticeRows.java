@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeChange;
@@ -48,7 +49,10 @@ final class CutoverNoticeRows {
             NoticeChange described = NoticeChange.newBuilder()
                     .setChange(change)
                     .setEmailIdSalt(shard.getEmailIdSalt(change.getEmailId()))
-                    .setEmail(source.describeEmail(new EmailId(change.getEmailId())))
+                    .setEmail(
+                            change.getRevoked()
+                                    ? EmailDescription.getDefaultInstance()
+                                    : source.describeEmail(new EmailId(change.getEmailId())))
                     .build();
             summary.addChange(described);
             page.addChanges(described);

@@ -202,7 +202,7 @@ class BackupIT {
     }
 
     private JsonNode importBackup(String destination, ExportedUids exportedUids) throws Exception {
-        return new Importer(proxiedClient, destination, exportedUids, createProgressBar())
+        return new Importer(proxiedClient, destination, null, exportedUids, createProgressBar())
                 .importFolders(MaildirReader.readFolders(backup));
     }
 
@@ -407,7 +407,7 @@ class BackupIT {
         writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\r\n" + labelled + "\r\n");
 
         importBackup(address);
-        new Importer(proxiedClient, address, ExportedUids.RENEW, createProgressBar())
+        new Importer(proxiedClient, address, null, ExportedUids.RENEW, createProgressBar())
                 .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
 
         assertThat(listMessages(address))
@@ -718,7 +718,7 @@ class BackupIT {
         for (Path directory : List.of(olderBackup, backup, olderBackup)) {
             waitForNextSecond();
             String copy = CLUSTER.createMailbox();
-            new Importer(directClient, copy, ExportedUids.RENEW, createProgressBar())
+            new Importer(directClient, copy, null, ExportedUids.RENEW, createProgressBar())
                     .importFolders(MaildirReader.readFolders(directory));
             assertThat(describeMessages(copy))
                     .startsWith(describeMessages(address).getFirst());
@@ -1047,7 +1047,7 @@ class BackupIT {
     void importRecognizesTheUnquotedEmailThatRelease01Stored() throws Exception {
         append("INBOX", "Content-Length: 11\r\n\r\nFrom here\r\n");
         writeSourceFile("mbox", "From a Mon Jan  4 10:00:00 2021\nContent-Length: 11\n\n>From here\n\n");
-        new Importer(proxiedClient, address, ExportedUids.RENEW, createProgressBar())
+        new Importer(proxiedClient, address, null, ExportedUids.RENEW, createProgressBar())
                 .importFolders(List.of(MboxReader.readFolder(backup.resolve("mbox"), "INBOX", ZoneOffset.UTC)));
         assertThat(listMessages(address)).hasSize(1);
     }

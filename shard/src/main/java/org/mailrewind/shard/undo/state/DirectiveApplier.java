@@ -269,6 +269,7 @@ public final class DirectiveApplier {
             checkAdoptedOperations(directive, resolved.getRewindPosition(), reader);
         }
         Repair repair = requested.build();
+        repair.getCancelledOperationsList().forEach(transaction::stopOperation);
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
         if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY || repeatsReplay(directive, current)) {
             resolved.setRulesVersion(

@@ -7,11 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.mime.DecodingVersion;
-import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
@@ -234,9 +233,7 @@ public final class ShardPlan {
                 resolved.hasCutoverEndPosition() ? resolved.getCutoverEndPosition() : Repair.OPEN,
                 requested.hasFilterSource() ? range : null,
                 Set.copyOf(requested.getCancelledOperationsList()),
-                requested.getCancelledClientsList().stream()
-                        .map(ClientAddresses::encode)
-                        .collect(Collectors.toSet()),
+                ClientNetworks.parse(requested.getCancelledClientsList()),
                 clientRange,
                 Set.copyOf(requested.getRevertedUndosList()),
                 requested.hasRescan() ? getRescanRange(resolved) : null,

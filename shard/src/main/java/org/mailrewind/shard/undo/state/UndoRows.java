@@ -54,6 +54,12 @@ public final class UndoRows {
         return row == null ? null : parse(ResolvedRepair.parser(), row);
     }
 
+    /** Returns the repair of an undo that has a retained Cutover on this shard. Its commit may still be running. */
+    public static ResolvedRepair getAppliedRepair(ShardReader reader, long undo) {
+        ResolvedRepair committed = findCommitted(reader, undo);
+        return committed != null ? committed : readState(reader).getRepair();
+    }
+
     /** Returns the repairs of the committed undos, oldest first. */
     public static List<ResolvedRepair> listCommitted(ShardReader reader) {
         List<ResolvedRepair> repairs = new ArrayList<>();

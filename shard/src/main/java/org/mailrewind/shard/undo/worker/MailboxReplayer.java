@@ -18,7 +18,7 @@ import org.mailrewind.client.proto.MailboxTotal;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.ChangeRecord;
@@ -155,9 +155,9 @@ public final class MailboxReplayer {
         }
         countedPosition = outline.getPosition();
         verbCount++;
-        ByteString client = plan.getReplayPlan().getOpenRepair().findCancelledClient(outline);
-        if (client != null && plan.hasVersion3Totals()) {
-            matchedClients.add(ClientAddresses.format(client));
+        List<ClientNetwork> networks = plan.getReplayPlan().getOpenRepair().listCancelledNetworks(outline);
+        if (!networks.isEmpty() && plan.hasVersion3Totals()) {
+            networks.forEach(network -> matchedClients.add(network.toString()));
         }
     }
 

@@ -16,19 +16,23 @@ import java.util.stream.Stream;
  * @param expected as {@link StepRunner#describePlacements}
  */
 public record Example(String name, String steps, List<String> expected) {
-    private static final Path DIRECTORY = Path.of("..", "undo-model", "examples");
+    public static final Path DIRECTORY = Path.of("..", "undo-model", "examples");
     private static final List<String> FILE_NAMES =
             List.of("basic.txt", "past-losses.txt", "past-wrong-results.txt", "clauses.txt");
 
     public static List<Example> readAll() throws IOException {
         List<Example> examples = new ArrayList<>();
         for (String fileName : FILE_NAMES) {
-            Files.readAllLines(DIRECTORY.resolve(fileName)).stream()
-                    .filter(line -> !line.startsWith("#"))
-                    .map(Example::parseLine)
-                    .forEach(examples::add);
+            examples.addAll(parseLines(Files.readString(DIRECTORY.resolve(fileName))));
         }
         return examples;
+    }
+
+    public static List<Example> parseLines(String text) {
+        return text.lines()
+                .filter(line -> !line.startsWith("#"))
+                .map(Example::parseLine)
+                .toList();
     }
 
     public void checkResult(MailboxDriver driver) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.systemtests.fixture.Browser;
 import org.mailrewind.systemtests.fixture.Emails;
@@ -65,6 +66,41 @@ class UndoRetentionIT {
             assertThat(user.session.runImap("SELECT INBOX")).contains("* 1 EXISTS");
             assertThat(user.session.runImap("FETCH 1 BODY.PEEK[TEXT]")).contains("The body of \"kept\".");
         }
+    }
+
+    @Test
+    void restoreReachesNeitherExpiredMailNorAPreviousOwners() throws Exception {
+        operator.setFilter(Scripts.INBOX);
+        Resource restores = Resource.of("mailboxes", address, "restores");
+        try (ImapUser user = new ImapUser(CLUSTER, address)) {
+            CLUSTER.deliver(address, "expired");
+            user.runCommands("SELECT INBOX", "STORE 1 +FLAGS.SILENT \\Deleted", "EXPUNGE");
+            waitUntil(
+                    "the removal has expired",
+                    () -> admin.get(Resource.of("mailboxes", address, "deleted"))
+                            .get("messages")
+                            .isEmpty());
+            assertThat(admin.post(restores, Json.createObject())
+                            .get("messages_restored")
+                            .asInt())
+                    .isZero();
+
+            CLUSTER.deliver(address, "previous owner's");
+            user.runCommands("SELECT INBOX", "STORE 1 +FLAGS.SILENT \\Deleted", "EXPUNGE");
+        }
+        admin.delete(Resource.of("mailboxes", address));
+        assertThatThrownBy(() -> admin.post(restores, Json.createObject())).hasMessageContaining("deleted");
+        String passwdFile = CLUSTER.writeFile(address + ":{PLAIN}" + TestCluster.PASSWORD);
+        waitUntil(
+                "the address is free",
+                () -> CLUSTER.execute("mailbox", "create", "--passwd-file", passwdFile)
+                                .exitStatus()
+                        == 0);
+
+        assertThat(admin.post(restores, Json.createObject())
+                        .get("messages_restored")
+                        .asInt())
+                .isZero();
     }
 
     @Test

@@ -1,0 +1,98 @@
+package org.mailrewind.shard.machine;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.RestoreRequest;
+import org.mailrewind.client.proto.ShardOperation;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.Restore;
+import org.mailrewind.model.proto.RestoredMessage;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.shard.proto.RestoreMessages;
+import org.mailrewind.store.FamilyFinder;
+import org.mailrewind.store.MailboxWriter;
+import org.mailrewind.store.QuotaReservations;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
+import org.mailrewind.store.StoredOperation;
+
+/** Applies one command of a restore. The leader's selection may be outdated, so each message is checked again. */
+public final class RestoreCommands {
+    private final ShardWriter shard;
+
+    RestoreCommands(ShardWriter shard) {
+        this.shard = shard;
+    }
+
+    /** Returns whether the live {@code family} of a removed email makes its restore to {@code destination} a duplicate. */
+    public static boolean isPresent(StoredMailbox mailbox, List<StoredMessage> family, String destination) {
+        return family.stream()
+                .map(mailbox::toMessage)
+                .anyMatch(message -> message.isKept()
+                        || (!message.hasDeletedFlag() && message.folder().equals(destination)));
+    }
+
+    ControlResponse start(RestoreRequest request) {
+        long id = request.getOperationId();
+        ByteString encoded =
+                ShardOperation.newBuilder().setRestore(request).build().toByteString();
+        shard.putOperation(id, shard.getOperation(id).startAt(shard.getPosition(), encoded));
+        return ControlResponse.getDefaultInstance();
+    }
+
+    ControlResponse restore(RestoreMessages command) {
+        long id = command.getOperationId();
+        StoredOperation operation = shard.getOperation(id);
+        MailboxWriter mailbox = shard.findMailboxWriter(new MailboxId(command.getMailboxId()));
+        if (!operation.finished()
+                && mailbox != null
+                && !mailbox.isDeleted()
+                && mailbox.getLastCutover() == command.getLastCutover()) {
+            VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, id);
+            shard.putOperation(id, operation.addRemoved(restoreMessages(log, command.getRestore())));
+        }
+        return ControlResponse.getDefaultInstance();
+    }
+
+    /** Returns the number of restored messages. */
+    private static int restoreMessages(VerbLog log, Restore selected) {
+        MailboxWriter mailbox = log.mailbox();
+        String destination = selected.getDestination();
+        List<EmailId> storedIds = selected.getMessagesList().stream()
+                .map(message -> new EmailId(message.getEmailId()))
+                .filter(id -> mailbox.getEmails().find(id) != null)
+                .toList();
+        Map<EmailId, List<StoredMessage>> families = new FamilyFinder(mailbox).findEmailFamilies(storedIds);
+        Restore.Builder restore = Restore.newBuilder().setDestination(destination);
+        long sizeBytes = 0;
+        for (RestoredMessage message : selected.getMessagesList()) {
+            EmailId id = new EmailId(message.getEmailId());
+            List<StoredMessage> family = families.get(id);
+            if (family != null && !isPresent(mailbox, family, destination)) {
+                sizeBytes += mailbox.getEmails().get(id).sizeBytes();
+                restore.addMessages(message.toBuilder().setEqualMessageId(findGuardedId(family)));
+            }
+        }
+        if (restore.getMessagesCount() > 0) {
+            Refusals.checkQuota(
+                    mailbox, sizeBytes, new QuotaReservations(log.shard(), mailbox.getId()).getTotalBytes());
+            new FolderCommands(log).ensureSubscribedFolder(destination);
+            log.apply(Verb.newBuilder().setRestore(restore));
+        } else if (selected.getMessagesCount() == 0) {
+            new FolderCommands(log).ensureSubscribedFolder(destination);
+        }
+        return restore.getMessagesCount();
+    }
+
+    private static long findGuardedId(List<StoredMessage> family) {
+        return family.stream()
+                .filter(member -> member.guard() != null)
+                .mapToLong(member -> member.id().value())
+                .findFirst()
+                .orElse(0);
+    }
+}
