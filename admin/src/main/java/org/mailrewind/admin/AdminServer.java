@@ -41,6 +41,7 @@ public final class AdminServer implements Protocol {
             Supplier<String> scrapeMetrics) {
         this(tokens);
         Backend backend = new Backend(agent, shardClient);
+        allowHelpdeskRoutes();
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
         new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
@@ -54,6 +55,17 @@ public final class AdminServer implements Protocol {
         new DeliveryRoutes(backend).register(router);
         new NoticeRoutes(backend).register(router);
         new UndoRoutes(backend, hasScanner, hasRelay).register(router);
+    }
+
+    /** All that a helpdesk token may call. */
+    private void allowHelpdeskRoutes() {
+        router.allowHelpdesk("GET", "/identity");
+        router.allowHelpdesk("GET", "/trace");
+        router.allowHelpdesk("GET", "/mailboxes/{address}");
+        router.allowHelpdesk("GET", "/mailboxes/{address}/history");
+        router.allowHelpdesk("GET", "/mailboxes/{address}/deleted");
+        router.allowHelpdesk("POST", "/mailboxes/{address}/restores");
+        router.allowHelpdesk("GET", "/operations/{operation_id}");
     }
 
     private AdminServer(List<AdminToken> tokens) {

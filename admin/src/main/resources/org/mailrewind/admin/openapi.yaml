@@ -5,7 +5,8 @@ info:
   description: |
     Every storage node serves this API and gives the same answers. Times are RFC 3339 in UTC. A read-only token may
     call every GET except those marked "admin token", POST /api/v1/filters/check and POST /api/v1/filters/test. A
-    metrics-only token may call only GET /metrics.
+    metrics-only token may call only GET /metrics. A helpdesk token may call only GET /identity, /trace, a mailbox, its
+    history and its deleted mail, POST its restores, and GET a restore's operation, each within the token's domains.
 
     Send a random `Idempotency-Key` with each mutating request. After a 503 or a lost connection, repeat the request
     with the same key on any node: it takes effect once.
@@ -26,7 +27,7 @@ paths:
     get:
       summary: The caller's token
       responses:
-        "200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, read_only: {type: boolean}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, role: {enum: [read, helpdesk, admin]}, read_only: {type: boolean}}}}}}
 
   /api/v1/cluster:
     get:
@@ -145,7 +146,7 @@ paths:
   /api/v1/mailboxes/{address}/history:
     get:
       summary: The mailbox's verbs, oldest first, one page at a time
-      parameters: [{$ref: "#/components/parameters/Page"}]
+      parameters: [{name: since, in: query, schema: {type: string}, description: A time or a duration ago}, {$ref: "#/components/parameters/Page"}]
       responses:
         "200":
           description: OK
@@ -480,6 +481,7 @@ paths:
       parameters:
         - {name: message_id, in: query, schema: {type: string}}
         - {name: sender, in: query, schema: {type: string}, description: "The envelope sender or the From address, or part of a name or domain"}
+        - {name: subject, in: query, schema: {type: string}, description: "A part of the subject, in any letter case"}
         - {name: recipient, in: query, schema: {type: string}, description: "Selects the mailbox that receives this address, which may be an alias or have a +tag"}
         - {name: since, in: query, schema: {type: string}, description: A time or a duration ago}
         - {name: until, in: query, schema: {type: string}}

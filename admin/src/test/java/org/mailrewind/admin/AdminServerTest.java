@@ -72,6 +72,7 @@ class AdminServerTest {
     private static final String ADMIN = "admin-secret";
     private static final String READER = "reader-secret";
     private static final String SCRAPER = "scraper-secret";
+    private static final String HELPDESK = "helpdesk-secret";
     private static final List<String> PUBLIC_ROUTES =
             List.of("GET /healthz", "GET /readyz", "GET /api/v1/openapi.yaml");
     private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
@@ -115,6 +116,7 @@ class AdminServerTest {
                 List.of(
                         new AdminToken("alice", ADMIN, AdminToken.Role.ADMIN),
                         new AdminToken("support", READER, AdminToken.Role.READ),
+                        new AdminToken("helpdesk", HELPDESK, AdminToken.Role.HELPDESK, List.of("example.org")),
                         new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
                 agent,
                 shards,
@@ -166,6 +168,25 @@ class AdminServerTest {
             boolean readsMail = route.matches(".*/(messages|inventory|emails.*)");
             if (readsMail || !(route.startsWith("GET") || route.matches(".*/filters/(check|test)"))) {
                 assertThat(send(request, READER, "").statusCode()).as(route).isEqualTo(403);
+            }
+        }
+    }
+
+    @Test
+    void helpdeskTokenIsRefusedOnEveryOtherRouteAndDomain() throws Exception {
+        for (String route : server.listRoutes()) {
+            if (!PUBLIC_ROUTES.contains(route)
+                    && route.matches(".* /(api|metrics).*")
+                    && !route.matches("GET /api/v1/(identity|trace|operations/.*)")) {
+                String foreignRequest = route.replaceAll("\\{\\w+}", "bob@example.com");
+                assertThat(send(foreignRequest, HELPDESK, "").statusCode())
+                        .as(route)
+                        .isEqualTo(403);
+                assertThat(send(foreignRequest.replace(".com", ".org"), HELPDESK, "")
+                                        .statusCode()
+                                != 403)
+                        .as(route)
+                        .isEqualTo(route.matches("GET .*address}(/history|/deleted)?|POST .*/restores"));
             }
         }
     }

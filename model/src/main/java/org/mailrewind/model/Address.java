@@ -96,4 +96,17 @@ public record Address(String value) implements Comparable<Address> {
     public String toString() {
         return value;
     }
+
+    /**
+     * Returns the domain that {@code text} names, with or without a leading {@code @}, as {@link #getDomain} spells it.
+     *
+     * @throws IllegalArgumentException if no address can have that domain
+     */
+    public static String parseDomain(String text) {
+        try {
+            return new Address("postmaster@" + text.strip().replaceFirst("^@", "")).getDomain();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("'" + text + "' is not a domain such as example.org", e);
+        }
+    }
 }

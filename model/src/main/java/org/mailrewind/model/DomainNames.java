@@ -54,4 +54,9 @@ public final class DomainNames {
     private static boolean isAscii(String text) {
         return text.chars().allMatch(character -> character < 0x80);
     }
+
+    /** Returns whether one of {@code domains} {@linkplain #areEqual equals} {@code domain}. */
+    public static boolean contains(List<String> domains, String domain) {
+        return domains.stream().anyMatch(candidate -> areEqual(candidate, domain));
+    }
 }

@@ -25,14 +25,15 @@ record Credentials(
     static Credentials load(NodeConfiguration configuration) throws IOException {
         List<AdminToken> tokens = new ArrayList<>();
         for (AdminSettings.Token token : configuration.admin().tokens()) {
-            String secret = SecretFiles.readToken(token.tokenFile());
+            AdminToken loaded = token.createToken(SecretFiles.readToken(token.tokenFile()));
             for (AdminToken other : tokens) {
-                if (other.secret().equals(secret) && other.role() != token.getRole()) {
+                if (other.secret().equals(loaded.secret())
+                        && (other.role() != loaded.role() || !other.domains().equals(loaded.domains()))) {
                     throw new IOException("admin.tokens: " + other.name() + " and " + token.name()
                             + " have the same secret and different rights; give each its own token_file");
                 }
             }
-            tokens.add(new AdminToken(token.name(), secret, token.getRole()));
+            tokens.add(loaded);
         }
         CertificateFiles listener = configuration.tls();
         MutualTlsFiles mutual = configuration.cluster().tls();

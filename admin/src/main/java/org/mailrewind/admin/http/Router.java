@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -73,6 +75,7 @@ public final class Router {
 
     private final Authenticator authenticator;
     private final List<Route> routes = new ArrayList<>();
+    private final Set<String> helpdeskRoutes = new HashSet<>();
     /** Each level has its own, so that long polls of a read-only token keep out neither probes nor an operator's action. */
     private final Map<Access, Semaphore> permitsByAccess = new EnumMap<>(Access.class);
 
@@ -106,6 +109,11 @@ public final class Router {
         addEndpoint(method, path, Access.ADMIN, handler);
     }
 
+    /** Opens an endpoint to helpdesk tokens. The router checks the domain of an {@code address} in its path, and the handler any other. */
+    public void allowHelpdesk(String method, String path) {
+        helpdeskRoutes.add(method + " " + API_PREFIX + path);
+    }
+
     /** Returns each route as {@code METHOD path}. */
     public List<String> listRoutes() {
         return routes.stream().map(route -> route.method() + " " + route.path()).toList();
@@ -122,12 +130,13 @@ public final class Router {
             Optional<Map<String, String>> pathParameters =
                     route.match(head.method().name(), segments);
             if (pathParameters.isPresent()) {
-                checkAccess(route.access(), token);
+                Access access = findRequiredAccess(route, token);
+                checkAccess(access, token);
                 String key = getIdempotencyKey(head);
                 String session = readHeader(head, "Client-Session");
                 Map<String, List<String>> queryParameters = uri.parameters();
                 return new Admission(
-                        switch (route.access()) {
+                        switch (access) {
                             case PUBLIC, METRICS -> 0;
                             case READ -> MAX_READER_BODY_BYTES;
                             case ADMIN -> MAX_ADMIN_BODY_BYTES;
@@ -137,6 +146,7 @@ public final class Router {
                                         && route.method().equals("GET")),
                         (body, memory) -> execute(
                                 route,
+                                access,
                                 new Request(
                                         token,
                                         clientAddress,
@@ -152,12 +162,12 @@ public final class Router {
                 "there is no " + head.method() + " " + uri.rawPath() + "; see " + API_PREFIX + "/openapi.yaml");
     }
 
-    private Response execute(Route route, Request request) {
+    private Response execute(Route route, Access access, Request request) {
         // An admin token's queries, such as those of `undo run`, count with its actions.
         boolean isAdmin = request.token()
                 .filter(token -> token.role() == AdminToken.Role.ADMIN)
                 .isPresent();
-        Semaphore permits = Objects.requireNonNull(permitsByAccess.get(isAdmin ? Access.ADMIN : route.access()));
+        Semaphore permits = Objects.requireNonNull(permitsByAccess.get(isAdmin ? Access.ADMIN : access));
         if (!permits.tryAcquire()) {
             return new ApiException(
                             ApiException.Code.UNAVAILABLE,
@@ -165,6 +175,10 @@ public final class Router {
                     .toResponse();
         }
         try {
+            String address = request.pathParameters().get("address");
+            if (address != null) {
+                request.token().orElseThrow().checkAddress(address);
+            }
             return route.handler().handle(request);
         } catch (IOException | InterruptedException | RuntimeException e) {
             ApiException error = ApiException.classify(e);
@@ -190,6 +204,21 @@ public final class Router {
             throw ApiException.invalid(name + " must not exceed " + MAX_HEADER_VALUE_CHARS + " characters");
         }
         return value;
+    }
+
+    /** A helpdesk token has the limits of a read-only one on its own routes, and is refused on any other. */
+    private Access findRequiredAccess(Route route, Optional<AdminToken> token) {
+        if (route.access() == Access.PUBLIC
+                || token.filter(AdminToken::isHelpdesk).isEmpty()) {
+            return route.access();
+        }
+        if (!helpdeskRoutes.contains(route.method() + " " + route.path())) {
+            throw new ApiException(
+                    ApiException.Code.FORBIDDEN,
+                    "token '" + token.orElseThrow().name()
+                            + "' has the role helpdesk; it can only trace, inspect a mailbox and restore");
+        }
+        return Access.READ;
     }
 
     private static void checkAccess(Access access, Optional<AdminToken> token) {

@@ -87,9 +87,9 @@ final class Arguments {
 
     static String parseDomain(String text) {
         try {
-            return new Address("postmaster@" + text.strip().replaceFirst("^@", "")).getDomain();
+            return Address.parseDomain(text);
         } catch (IllegalArgumentException e) {
-            throw ApiException.invalid("'" + text + "' is not a domain such as example.org");
+            throw ApiException.invalid(String.valueOf(e.getMessage()));
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
@@ -106,7 +107,16 @@ public record DeliveryRoutes(Backend backend) {
         FindDeliveries.Builder criteria = FindDeliveries.newBuilder().setLimit((int) limit + 1);
         request.findParameter("message_id").map(String::strip).ifPresent(criteria::setMessageId);
         request.findParameter("sender").map(DeliveryRoutes::removeDisplayName).ifPresent(criteria::setSender);
-        request.findParameter("recipient").map(this::resolveRecipient).ifPresent(criteria::setAddress);
+        request.findParameter("subject").map(String::strip).ifPresent(criteria::setSubject);
+        AdminToken token = request.token().orElseThrow();
+        request.findParameter("recipient")
+                .map(text -> resolveRecipient(text, token))
+                .ifPresent(criteria::setAddress);
+        criteria.addAllDomains(token.domains());
+        if (!criteria.getSubject().isEmpty() || criteria.getDomainsCount() > 0) {
+            // A leader of an earlier release would ignore both.
+            backend.checkUpgradeFinished("trace by subject or with a token that has domains");
+        }
         request.findParameter("since")
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
         request.findParameter("until")
@@ -176,8 +186,9 @@ public record DeliveryRoutes(Backend backend) {
     }
 
     /** Returns the mailbox that receives mail for {@code text}. As in SMTP, the whole address precedes its untagged form. */
-    private String resolveRecipient(String text) {
+    private String resolveRecipient(String text, AdminToken token) {
         Address address = new Address(removeDisplayName(text));
+        token.checkAddress(address.value());
         Address untagged = new Address(address.value().replaceFirst("^([^+@]+)\\+[^@]*", "$1"));
         Account account = Stream.of(address, untagged)
                 .flatMap(candidate -> candidate.listSpellings().stream())
@@ -185,7 +196,9 @@ public record DeliveryRoutes(Backend backend) {
                 .flatMap(candidate -> MailboxRoutes.findAccount(backend, candidate.toString()).stream())
                 .findFirst()
                 .orElseGet(() -> MailboxRoutes.getAccount(backend, untagged.value()));
-        return account.getAliasOf().isEmpty() ? account.getAddress() : account.getAliasOf();
+        String mailbox = account.getAliasOf().isEmpty() ? account.getAddress() : account.getAliasOf();
+        token.checkAddress(mailbox);
+        return mailbox;
     }
 
     /** Reduces {@code Name <address>}, as mail programs show it, to the address. */

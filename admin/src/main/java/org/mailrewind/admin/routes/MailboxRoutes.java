@@ -319,10 +319,15 @@ public record MailboxRoutes(Backend backend) {
 
     private JsonNode getHistory(Request request) {
         String address = getAddress(backend, request);
+        GetHistory.Builder query = GetHistory.newBuilder().setAddress(address);
+        request.findParameter("since").ifPresent(text -> {
+            backend.checkUpgradeFinished("history with `since`");
+            query.setSinceMs(Arguments.parseTimeMs("since", text, backend.getTimeMs()));
+        });
         ControlResponse response = backend.callShard(
                 backend.findShard(address),
                 ControlRequest.newBuilder()
-                        .setGetHistory(GetHistory.newBuilder().setAddress(address))
+                        .setGetHistory(query)
                         .setPage(PageToken.readFrom(request).shardPage()));
         // With next_page first, a client can request that page before it parses this one.
         return Json.createObject()

@@ -3,6 +3,7 @@ package org.mailrewind.admin.routes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
                 "/identity",
                 request -> Json.createObject()
                         .put("name", request.getActor())
+                        .put("role", request.token().orElseThrow().role().name().toLowerCase(Locale.ROOT))
                         .put("read_only", request.token().orElseThrow().readOnly()));
         router.addRoute(
                 "GET", Router.API_PREFIX + "/openapi.yaml", Router.Access.PUBLIC, _ -> readFile("", "openapi.yaml"));

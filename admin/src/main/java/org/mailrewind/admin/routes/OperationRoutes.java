@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
@@ -39,15 +40,25 @@ public record OperationRoutes(Backend backend) {
         router.addAction("POST", "/purges", this::purge);
         router.addQuery(
                 "/operations", _ -> Json.createObject("operations", describeOperations(createOperationQuery())));
-        router.addQuery(
-                "/operations/{operation_id}",
-                request -> getOperation(
-                        Arguments.parseId(
-                                "operation", Names.OPERATION_PREFIX, request.getPathParameter("operation_id")),
-                        Backend.getWaitMs(request)));
+        router.addQuery("/operations/{operation_id}", this::showOperation);
         router.addQuery("/snapshots", _ -> listSnapshots());
         router.addAction("POST", "/snapshots", this::createSnapshot);
         router.addQuery("/audit", this::listAuditEntries);
+    }
+
+    private JsonNode showOperation(Request request) throws InterruptedException {
+        JsonNode operation = getOperation(
+                Arguments.parseId("operation", Names.OPERATION_PREFIX, request.getPathParameter("operation_id")),
+                Backend.getWaitMs(request));
+        AdminToken token = request.token().orElseThrow();
+        if (token.isHelpdesk()) {
+            if (!operation.path("kind").asText().equals("restore")) {
+                throw new ApiException(
+                        ApiException.Code.FORBIDDEN, "token '" + token.name() + "' can see no operation but a restore");
+            }
+            token.checkAddress(operation.path("mailbox").asText());
+        }
+        return operation;
     }
 
     private JsonNode deleteMailbox(Request request) throws InterruptedException {

@@ -62,7 +62,7 @@ public record RestoreRoutes(Backend backend) {
         long nowMs = backend.getTimeMs();
         RestoreRequest.Builder selection = RestoreRequest.newBuilder()
                 .setAddress(MailboxRoutes.getAddress(backend, request))
-                .setIncludesPurged(true);
+                .setIncludesPurged(!request.token().orElseThrow().isHelpdesk());
         findText.apply("folder").map(FolderNames::validate).ifPresent(selection::setFolder);
         findText.apply("since").ifPresent(text -> selection.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
         findText.apply("until")

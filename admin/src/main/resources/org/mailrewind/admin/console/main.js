@@ -13,12 +13,13 @@ import { renderAuditView } from "./view-audit.js";
 import { renderClusterBadge, renderClusterView } from "./view-cluster.js";
 import { renderCommitView } from "./view-commit.js";
 import { renderDeliveriesView } from "./view-deliveries.js";
+import { renderMailboxView } from "./view-mailbox.js";
 import { renderNoticeView } from "./view-notice.js";
 import { renderPreviewView } from "./view-preview.js";
 import { renderRepairView } from "./view-repair.js";
 import { renderTraceView } from "./view-trace.js";
 
-/** @typedef {{path: string, title: string, step?: number, render: (context: ViewContext) => Content}} Route */
+/** @typedef {{path: string, title: string, step?: number, helpdesk?: true, render: (context: ViewContext) => Content}} Route */
 
 /** @type {Route[]} */
 const ROUTES = [
@@ -28,7 +29,8 @@ const ROUTES = [
   { path: "commit", title: "Commit", step: 4, render: renderCommitView },
   { path: "notice", title: "Notice", render: renderNoticeView },
   { path: "cluster", title: "Cluster", render: renderClusterView },
-  { path: "trace", title: "Message trace", render: renderTraceView },
+  { path: "mailbox", title: "Mailbox", helpdesk: true, render: renderMailboxView },
+  { path: "trace", title: "Message trace", helpdesk: true, render: renderTraceView },
   { path: "audit", title: "Audit log", render: renderAuditView },
 ];
 
@@ -110,7 +112,9 @@ function renderStatusBar(identity, signal) {
       div(
         "row",
         span("muted", "Times in UTC"),
-        identity.read_only && renderBadge("warning", "Read-only"),
+        identity.role === "helpdesk"
+          ? renderBadge("info", "Helpdesk")
+          : identity.read_only && renderBadge("warning", "Read-only"),
         span({}, span("muted", "Signed in as "), identity.name),
         button({ class: "button small", onclick: signOut }, "Sign out"),
       ),
@@ -125,14 +129,16 @@ function renderStatusBar(identity, signal) {
  */
 function showConsole(identity, signal) {
   const content = main("stack");
-  const links = ROUTES.map((route) =>
+  const isHelpdesk = identity.role === "helpdesk";
+  const routes = ROUTES.filter((route) => route.helpdesk || !isHelpdesk);
+  const links = routes.map((route) =>
     a(
       { href: `#${route.path}` },
       route.step !== undefined && span({ class: "step", "aria-hidden": "true" }, String(route.step)),
       route.title,
     ),
   );
-  const stepCount = ROUTES.filter((route) => route.step).length;
+  const stepCount = routes.filter((route) => route.step).length;
   const focusHeading = () => content.querySelector("h1")?.focus({ preventScroll: true });
   setContents(
     document.body,
@@ -144,7 +150,7 @@ function showConsole(identity, signal) {
         nav(
           { "aria-label": "Views" },
           renderBrand(),
-          p({}, "Undo"),
+          stepCount > 0 && p({}, "Undo"),
           links.slice(0, stepCount),
           p({}, "Inspect"),
           links.slice(stepCount),
@@ -157,26 +163,29 @@ function showConsole(identity, signal) {
   let view = new AbortController();
   function showRoute() {
     const [path, query] = location.hash.slice(1).split("?", 2);
-    const route = ROUTES.find((candidate) => candidate.path === path) ?? ROUTES[0];
+    const route = routes.find((candidate) => candidate.path === path) ?? routes[0];
     view.abort();
     document.querySelector("dialog")?.close();
     view = new AbortController();
     document.title = `${route.title} · Mailrewind`;
-    links.forEach((link, index) => (link.ariaCurrent = ROUTES[index] === route ? "page" : null));
+    links.forEach((link, index) => (link.ariaCurrent = routes[index] === route ? "page" : null));
     setContents(
       content,
       route.render({
         signal: AbortSignal.any([signal, view.signal]),
         parameters: new URLSearchParams(query),
         readOnly: identity.read_only,
+        isHelpdesk,
       }),
     );
     scrollTo(0, 0);
     focusHeading();
   }
   addEventListener("hashchange", showRoute, { signal });
-  watchState(signal, synchronizeDraft);
-  startPolling(signal);
+  if (!isHelpdesk) {
+    watchState(signal, synchronizeDraft);
+    startPolling(signal);
+  }
   showRoute();
 }
 

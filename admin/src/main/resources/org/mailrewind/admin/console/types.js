@@ -1,6 +1,6 @@
 // The fields of openapi.yaml that the console reads. A null folder means that the email is discarded or absent.
 
-/** @typedef {{name: string, read_only: boolean}} Identity */
+/** @typedef {{name: string, role: "read" | "helpdesk" | "admin", read_only: boolean}} Identity */
 
 /** @typedef {{requests: number, p50_ms: number, p99_ms: number, max_ms: number}} Latency */
 
@@ -124,6 +124,13 @@
  *   from: string, recipient: string, events_omitted: number, events: Verb[]}} Trace
  */
 
+/**
+ * @typedef {{time: string, client_address: string | null, operation_id: string | null}} Removal
+ * @typedef {{message_count: number, existing_count: number, quota_error: string | null, truncated: boolean,
+ *   folders: (Removal & {name: string, deleted: boolean, message_count: number})[],
+ *   messages: (Removal & {folder: string, subject: string, from: string})[]}} DeletedMail
+ */
+
 /** @typedef {{time: string, actor: string, client_address: string, action: string, detail: string}} AuditEntry */
 
 /**
@@ -137,7 +144,7 @@
 /**
  * What the router passes to a view. `signal` aborts when the operator leaves the view.
  *
- * @typedef {{signal: AbortSignal, parameters: URLSearchParams, readOnly: boolean}} ViewContext
+ * @typedef {{signal: AbortSignal, parameters: URLSearchParams, readOnly: boolean, isHelpdesk: boolean}} ViewContext
  */
 
 export {};

@@ -9,17 +9,19 @@ import {
   renderField,
   renderFolders,
   renderForm,
+  renderLinkButton,
   renderNotice,
   renderPageHeader,
   renderSubject,
-  renderTable,
 } from "./components.js";
 import { button, dd, details, div, dl, dt, p, span, summary } from "./dom.js";
 import { addTimeZone, formatQuantity, formatTime } from "./format.js";
+import { renderVerbs } from "./verbs.js";
 
 const CRITERIA = [
   { name: "recipient", title: "Recipient", placeholder: "user@example.org" },
   { name: "sender", title: "Sender", placeholder: "Address, name or domain" },
+  { name: "subject", title: "Subject", placeholder: "Any part" },
   { name: "message_id", title: "Message-ID", placeholder: "Any" },
   { name: "since", title: "Since", placeholder: "6h, or a time" },
   { name: "until", title: "Until", placeholder: "Now" },
@@ -54,18 +56,13 @@ function renderTrace(trace) {
         {},
         identifiers.map(([name, value]) => [dt({}, name), dd("user-text", value)]),
       ),
+      div({}, renderLinkButton(`#mailbox?${new URLSearchParams({ address: trace.mailbox })}`, "Open mailbox", "small")),
       trace.events_omitted > 0 &&
         renderNotice(
           "warning",
           `${formatQuantity(trace.events_omitted, "event")} omitted, the oldest fetches and flag changes first.`,
         ),
-      trace.events.length > 0 &&
-        renderTable(trace.events, [
-          ["Time", (event) => formatTime(event.time), "nowrap"],
-          ["Verb", (event) => event.verb, "nowrap"],
-          ["Effect", (event) => span("user-text", event.description)],
-          ["Client or operation", (event) => event.operation_id ?? event.client_address ?? "–", "nowrap"],
-        ]),
+      trace.events.length > 0 && renderVerbs(trace.events),
     ),
   );
 }

@@ -180,10 +180,14 @@ final class MailboxCommands extends BaseCommand {
     }
 
     @Command(name = "history", description = "List the mailbox's retained verbs, oldest first.")
-    void showHistory(@Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address)
+    void showHistory(
+            @Parameters(paramLabel = "ADDRESS", description = "The mailbox.") String address,
+            @Option(names = "--since", paramLabel = "TIME", description = "An RFC 3339 time, or a duration ago.")
+                    @Nullable
+                    String since)
             throws IOException, InterruptedException {
         printPages(
-                Resource.of("mailboxes", address, "history"),
+                Resource.of("mailboxes", address, "history").with("since", since),
                 "verbs",
                 "position",
                 "time",

@@ -28,6 +28,12 @@ final class MessageCommands extends BaseCommand {
                     @Nullable
                     String sender,
             @Option(
+                            names = "--subject",
+                            paramLabel = "TEXT",
+                            description = "A part of the subject, in any letter case.")
+                    @Nullable
+                    String subject,
+            @Option(
                             names = "--recipient",
                             paramLabel = "ADDRESS",
                             description =
@@ -45,6 +51,7 @@ final class MessageCommands extends BaseCommand {
         Resource query = Resource.of("trace")
                 .with("message_id", messageId)
                 .with("sender", sender)
+                .with("subject", subject)
                 .with("recipient", recipient)
                 .with("since", since)
                 .with("until", until)

@@ -2,7 +2,9 @@ package org.mailrewind.server.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.AdminToken;
+import org.mailrewind.model.Address;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The {@code admin} section. */
@@ -35,8 +37,44 @@ public record AdminSettings(
                     value =
                             "Whether the token can read only `/metrics`, whatever `read_only` says. Give Prometheus such a token.",
                     defaultValue = "false")
-            boolean metricsOnly) {
-        public AdminToken.Role getRole() {
+            boolean metricsOnly,
+
+            @Setting(
+                    "In place of the two switches. A [`helpdesk` token](../guide/deleted-mail.md#let-a-helpdesk-restore) can only trace, inspect a mailbox, and restore what users removed. Default: `admin`.")
+            AdminToken.@Nullable Role role,
+
+            @Setting("Limits a `helpdesk` token to the mailboxes of these domains, without subdomains. Default: all.")
+            @Nullable
+            List<String> domains) {
+        public Token {
+            if (role != null && (readOnly || metricsOnly)) {
+                throw new InvalidSettingException("role", "remove either role, or read_only and metrics_only");
+            }
+            if (domains != null) {
+                if (role != AdminToken.Role.HELPDESK || domains.isEmpty()) {
+                    throw new InvalidSettingException(
+                            "domains", "this key needs `role: helpdesk` and at least one domain");
+                }
+                domains = domains.stream().map(Token::parseDomain).toList();
+            }
+        }
+
+        private static String parseDomain(String text) {
+            try {
+                return Address.parseDomain(text);
+            } catch (IllegalArgumentException e) {
+                throw new InvalidSettingException("domains", String.valueOf(e.getMessage()));
+            }
+        }
+
+        public AdminToken createToken(String secret) {
+            return new AdminToken(name, secret, getRole(), domains == null ? List.of() : domains);
+        }
+
+        private AdminToken.Role getRole() {
+            if (role != null) {
+                return role;
+            }
             if (metricsOnly) {
                 return AdminToken.Role.METRICS;
             }

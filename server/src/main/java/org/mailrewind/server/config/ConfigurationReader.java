@@ -127,6 +127,12 @@ public final class ConfigurationReader {
         if (node == null && component.getType() == boolean.class && lineNumbers.containsKey(path)) {
             // Whoever writes `read_only:` does not mean its default.
             throw createError(path, "expected true or false");
+        } else if (node == null
+                && lineNumbers.containsKey(path)
+                && isNullable(component)
+                && (component.getType().isEnum() || component.getType() == List.class)) {
+            // Nor does `role:` or `domains:`, whose default grants everything.
+            throw createError(path, "expected a value");
         } else if (node != null) {
             return bindValue(component.getGenericType(), node, path, setting);
         } else if (!setting.defaultValue().isEmpty()) {

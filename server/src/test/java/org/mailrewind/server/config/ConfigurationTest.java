@@ -86,6 +86,23 @@ class ConfigurationTest {
                 .hasMessageContaining("admin.tokens[0].metrics_only: expected true or false");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "role: | role: expected a value",
+                "role: helpdesk, domains: | domains: expected a value",
+                "role: helpdesk, domains: [] | at least one domain",
+                "role: helpdesk, domains: [a b] | is not a domain",
+                "domains: [example.com] | needs `role: helpdesk`",
+                "role: helpdesk, read_only: true | remove either"
+            })
+    void aTokenThatWouldGrantMoreThanItSaysIsRefused(String keys, String expectedMessage) {
+        assertThatThrownBy(
+                        () -> readNode(STORAGE_NODE.replace("token_file: token", "token_file: token, " + keys + " ")))
+                .hasMessageContaining(expectedMessage);
+    }
+
     @Test
     void anEmptyFileNamesTheFirstRequiredKey() {
         assertThatThrownBy(() -> readNode("")).hasMessageContaining("line 1: name: this key is required");

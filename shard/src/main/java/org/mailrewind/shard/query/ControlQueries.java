@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.GetDeliveryCounts;
+import org.mailrewind.client.proto.GetHistory;
 import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.ListAccounts;
 import org.mailrewind.client.proto.Retention;
@@ -60,7 +61,7 @@ public final class ControlQueries {
         return switch (request.getOperationCase()) {
             case GET_RETENTION -> getRetention(shard);
             case LIST_ACCOUNTS -> listAccounts(shard, request.getListAccounts(), request.getPage());
-            case GET_HISTORY -> getHistory(shard, request.getGetHistory().getAddress(), request.getPage());
+            case GET_HISTORY -> getHistory(shard, request.getGetHistory(), request.getPage());
             case FIND_DELIVERIES -> DeliverySearch.run(shard, request.getFindDeliveries(), request.getPage());
             case TRACE_MESSAGES -> TraceQuery.run(shard, request.getTraceMessages());
             case GET_DELIVERY_COUNTS -> getDeliveryCounts(shard, request.getGetDeliveryCounts());
@@ -112,7 +113,10 @@ public final class ControlQueries {
         return response.build();
     }
 
-    private static ControlResponse getHistory(ShardReader shard, String address, ByteString page) {
+    private static ControlResponse getHistory(ShardReader shard, GetHistory request, ByteString page) {
+        String address = request.getAddress();
+        long startPosition =
+                request.getSinceMs() <= shard.getHorizonMs() ? 0 : shard.getPositionBefore(request.getSinceMs());
         if (shard.findMailbox(MailboxId.of(new Address(address))) == null) {
             throw Refusals.createNoSuchMailbox(address);
         }
@@ -121,7 +125,7 @@ public final class ControlQueries {
         ByteString nextPage = scan.run(
                 address,
                 page,
-                (_, mailbox, offset) -> scan.visitHistory(mailbox, offset, record -> {
+                (_, mailbox, offset) -> scan.visitHistory(mailbox, Math.max(offset, startPosition), record -> {
                     HistoryEntry entry = HistoryEntries.toEntry(record, mailbox.getHistory());
                     response.addHistory(entry.toBuilder()
                             .addAllEmailIdSalts(entry.getEmailIdsList().stream()

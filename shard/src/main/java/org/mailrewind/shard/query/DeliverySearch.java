@@ -9,6 +9,8 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.FindDeliveries;
 import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.DomainNames;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -47,12 +49,15 @@ final class DeliverySearch {
 
     private long searchMailbox(StoredAccount account, StoredMailbox mailbox, long offset) {
         long position = Math.max(offset, startPosition);
-        if (mailbox.getVersion() <= position) {
+        if (mailbox.getVersion() <= position
+                || (request.getDomainsCount() > 0
+                        && !DomainNames.contains(
+                                request.getDomainsList(), new Address(account.address()).getDomain()))) {
             return PageToken.MAILBOX_END;
         }
         try (HeaderCursor headers = mailbox.getEmails().openHeaders(position)) {
             return scan.visitHistory(mailbox, position, record -> {
-                if (matchesRecord(record) && matchesSenderAndId(record, headers)) {
+                if (matchesRecord(record) && matchesFields(record, headers)) {
                     newest.add(DeliveryKey.newBuilder()
                             .setAddress(account.address())
                             .setPosition(record.getPosition())
@@ -72,17 +77,22 @@ final class DeliverySearch {
     }
 
     /** Reads the header only if the envelope does not decide. */
-    private boolean matchesSenderAndId(HistoryRecord record, HeaderCursor headers) {
+    private boolean matchesFields(HistoryRecord record, HeaderCursor headers) {
         Deliver deliver = record.getVerb().getDeliver();
         boolean matchesEnvelope = request.getSender().isEmpty()
                 || matchesSender(deliver.getEnvelope().getSender());
-        if (matchesEnvelope && request.getMessageId().isEmpty()) {
+        if (matchesEnvelope
+                && request.getMessageId().isEmpty()
+                && request.getSubject().isEmpty()) {
             return true;
         }
         scan.charge(HEADER_COST_ROWS);
         HeaderBlock header = HeaderBlock.of(headers.read(Verbs.getEmailId(record.getPosition(), deliver)));
         return (request.getMessageId().isEmpty()
                         || messageId.equals(stripBrackets(Objects.requireNonNullElse(header.findMessageId(), ""))))
+                && (request.getSubject().isEmpty()
+                        || containsIgnoringCase(
+                                Objects.requireNonNullElse(header.findText("Subject"), ""), request.getSubject()))
                 && (matchesEnvelope || matchesFrom(header));
     }
 
@@ -93,7 +103,7 @@ final class DeliverySearch {
 
     private boolean matchesSender(String text) {
         return isSenderPartial()
-                ? text.toLowerCase(Locale.ROOT).contains(request.getSender().toLowerCase(Locale.ROOT))
+                ? containsIgnoringCase(text, request.getSender())
                 : text.equalsIgnoreCase(request.getSender());
     }
 
@@ -101,6 +111,10 @@ final class DeliverySearch {
     private boolean isSenderPartial() {
         int atIndex = request.getSender().indexOf('@');
         return atIndex <= 0 || atIndex == request.getSender().length() - 1;
+    }
+
+    private static boolean containsIgnoringCase(String text, String part) {
+        return text.toLowerCase(Locale.ROOT).contains(part.toLowerCase(Locale.ROOT));
     }
 
     private static String stripBrackets(String messageId) {

@@ -1,0 +1,220 @@
+// One mailbox: its folders, the mail that it has lost with a restore button, and its history.
+
+/** @import { Content } from "./dom.js" */
+/** @import { DeletedMail, Operation, Verb, ViewContext } from "./types.js" */
+import { getJson, postJson } from "./api.js";
+import {
+  createLoader,
+  createTextInput,
+  renderActionButton,
+  renderBadge,
+  renderCard,
+  renderEmptyState,
+  renderField,
+  renderFolder,
+  renderForm,
+  renderNotice,
+  renderPageHeader,
+  renderSubject,
+  renderTable,
+  requestConfirmation,
+} from "./components.js";
+import { button, div, p, setContents, span } from "./dom.js";
+import { addTimeZone, formatCount, formatQuantity, formatTime } from "./format.js";
+import { formatOrigin, renderVerbs } from "./verbs.js";
+
+const MAX_VERB_COUNT = 500;
+const POLL_WAIT_MS = 5_000;
+
+const CRITERIA = [
+  { name: "address", title: "Mailbox", placeholder: "user@example.org" },
+  { name: "folder", title: "Deleted from folder", placeholder: "Any" },
+  { name: "since", title: "Since", placeholder: "6h, or a time" },
+];
+
+/** @typedef {{folder: string, since: string}} MailSelection */
+/** @typedef {{folder?: string, since?: string, into?: string}} RestoreRequest */
+
+/** @param {string} path */
+async function loadFolders(path) {
+  /** @type {{folders: {name: string, message_count: number, unseen_count: number}[], alias_of: string | null, deleted: boolean}} */
+  const mailbox = await getJson(path);
+  if (mailbox.alias_of !== null || mailbox.deleted) {
+    return renderNotice(
+      "warning",
+      mailbox.deleted ? "This mailbox is deleted." : `This is an alias of ${mailbox.alias_of}.`,
+    );
+  }
+  return renderTable(mailbox.folders, [
+    ["Folder", (folder) => renderFolder(folder.name)],
+    ["Messages", (folder) => formatCount(folder.message_count), "number"],
+    ["Unread", (folder) => formatCount(folder.unseen_count), "number"],
+  ]);
+}
+
+/**
+ * @param {string} path
+ * @param {string} since
+ */
+async function loadHistory(path, since) {
+  /** @type {Verb[]} */
+  let verbs = [];
+  let totalCount = 0;
+  /** @type {string | null} */
+  let page = "";
+  while (page !== null) {
+    /** @type {{verbs: Verb[], next_page: string | null}} */
+    const response = await getJson(`${path}/history`, { since, page });
+    verbs = verbs.concat(response.verbs).slice(-MAX_VERB_COUNT);
+    totalCount += response.verbs.length;
+    page = response.next_page;
+  }
+  if (totalCount === 0) {
+    return renderEmptyState("No verbs", "Nothing happened in this range, within the retention window.");
+  }
+  return [
+    renderVerbs(verbs.reverse()),
+    totalCount > verbs.length &&
+      p("muted small", `The latest ${verbs.length} of ${formatQuantity(totalCount, "verb")}.`),
+  ];
+}
+
+/**
+ * Returns the finished operation, or null if the operator does not confirm its dry run.
+ *
+ * @param {string} path
+ * @param {RestoreRequest} request
+ */
+async function restoreMail(path, request) {
+  /** @type {DeletedMail} */
+  const preview = await postJson(`${path}/restores`, { ...request, dry_run: true });
+  if (preview.quota_error !== null) {
+    throw new Error(preview.quota_error);
+  }
+  const description = p(
+    {},
+    `This adds ${formatQuantity(preview.message_count, "message")} to `,
+    request.into ? renderFolder(request.into) : "the folders that they left",
+    ". It removes nothing.",
+  );
+  if (!(await requestConfirmation("Restore deleted mail?", description, "Restore", "primary"))) {
+    return null;
+  }
+  /** @type {Operation & {running: boolean, error: string | null}} */
+  let operation = await postJson(`${path}/restores`, request);
+  while (operation.running) {
+    operation = await getJson(`/operations/${operation.operation_id}`, { wait_ms: String(POLL_WAIT_MS) });
+  }
+  if (operation.error !== null) {
+    throw new Error(`The restore ${operation.operation_id} has stopped: ${operation.error}`);
+  }
+  return operation;
+}
+
+/**
+ * @param {DeletedMail} listing
+ * @param {(text: string, variant: string, folder?: string) => Content} renderRestoreButton
+ * @param {HTMLElement} destinationInput
+ */
+function renderDeletedMail(listing, renderRestoreButton, destinationInput) {
+  if (listing.folders.length === 0) {
+    return renderEmptyState(
+      "Nothing to restore",
+      listing.existing_count > 0
+        ? `The mailbox still has ${formatQuantity(listing.existing_count, "removed email")}, for example after a move.`
+        : "Only mail that was removed within the retention window can return.",
+    );
+  }
+  return [
+    renderTable(listing.folders, [
+      [
+        "Folder",
+        (folder) => span("row", renderFolder(folder.name), folder.deleted && renderBadge("warning", "deleted")),
+      ],
+      ["Messages", (folder) => formatCount(folder.message_count), "number"],
+      ["Last removal", (folder) => formatTime(folder.time), "nowrap"],
+      ["Client or operation", formatOrigin, "nowrap"],
+      ["With subfolders", (folder) => renderRestoreButton("Restore folder", "small", folder.name)],
+    ]),
+    div("fields", renderField("Restore into", destinationInput), renderRestoreButton("Restore all", "primary")),
+    listing.messages.length > 0 &&
+      renderTable(listing.messages, [
+        ["Removed", (message) => formatTime(message.time), "nowrap"],
+        ["Subject", (message) => renderSubject(message.subject)],
+        ["From", (message) => span("user-text", message.from)],
+        ["Folder", (message) => renderFolder(message.folder)],
+        ["Client or operation", formatOrigin, "nowrap"],
+      ]),
+    listing.truncated &&
+      p("muted small", `The latest ${listing.messages.length} of ${formatQuantity(listing.message_count, "message")}.`),
+  ];
+}
+
+/**
+ * @param {string} address
+ * @param {MailSelection} selection
+ * @param {boolean} readOnly
+ */
+function renderMailbox(address, selection, readOnly) {
+  const path = `/mailboxes/${encodeURIComponent(address)}`;
+  const [deletedMail, folders, history] = [createLoader(), createLoader(), createLoader()];
+  const output = div({});
+  const destinationInput = createTextInput({ name: "into", placeholder: "The folders that they left" });
+
+  /** @type {(text: string, variant: string, folder?: string) => Content} */
+  const renderRestoreButton = (text, variant, folder = selection.folder) =>
+    renderActionButton(text, { variant, readOnly, errorOutput: output }, async () => {
+      const fields = Object.entries({ ...selection, folder, into: destinationInput.value.trim() });
+      const operation = await restoreMail(path, Object.fromEntries(fields.filter(([, value]) => value)));
+      if (operation) {
+        setContents(
+          output,
+          renderNotice(
+            "success",
+            `Restored ${formatQuantity(operation.messages_restored, "message")} as operation ${operation.operation_id}.`,
+          ),
+        );
+        loadCards();
+      }
+    });
+
+  function loadCards() {
+    void deletedMail.load(async () =>
+      renderDeletedMail(await getJson(`${path}/deleted`, selection), renderRestoreButton, destinationInput),
+    );
+    void folders.load(() => loadFolders(path));
+    void history.load(() => loadHistory(path, selection.since));
+  }
+  loadCards();
+  return [
+    renderCard("Deleted mail", null, output, deletedMail.element),
+    renderCard("Folders", null, folders.element),
+    renderCard("History", null, history.element),
+  ];
+}
+
+/** @param {ViewContext} context */
+export function renderMailboxView({ parameters, readOnly, isHelpdesk }) {
+  const inputs = CRITERIA.map(({ name, placeholder }) =>
+    createTextInput({ name, placeholder, required: name === "address", value: parameters.get(name) ?? "" }),
+  );
+  const results = div("stack");
+  function showMailbox() {
+    const [address, folder, since] = inputs.map(({ value }) => value.trim());
+    history.replaceState(null, "", `#mailbox?${new URLSearchParams({ address, folder, since })}`);
+    setContents(results, renderMailbox(address, { folder, since: addTimeZone(since) }, readOnly && !isHelpdesk));
+  }
+  if (parameters.get("address")) {
+    showMailbox();
+  }
+  return [
+    renderPageHeader("Mailbox", "See what happened to one user's mail, and bring back what was deleted."),
+    renderForm(
+      "card fields",
+      showMailbox,
+      CRITERIA.map(({ title }, index) => renderField(title, inputs[index])),
+      button("button primary", "Show"),
+    ),
+    results,
+  ];
+}
