@@ -32,6 +32,13 @@ have unique Message-IDs. `separateDeliveriesAreNoEditions` reproduces it.
 A user who has listed two deliveries and deleted one still keeps the other: rule 5 reinstates it in Junk. The models'
 editions have no `Received` field, so their results are unchanged.
 
+## Rule 2 had not followed
+
+`SegmentReplayPropertyTest` failed `undo verify` at one of 100 seeds, with and without segments. Rule 10 made a family depend on
+the deletion of another edition, but cancelling that deletion did not make the family affected. After a cancellation a discarded
+email stayed. After the revert of one, neither edition was kept. `EditionUndoTest` has both histories. `ReliedEditions` now adds
+the emails with that Message-ID. It reads the history once more, but only if the deletion precedes an earlier cutover.
+
 ## Cost
 
 I guessed that the standard incident has no unprotected family. Its repair also moves phishing mail to Junk, so it does.

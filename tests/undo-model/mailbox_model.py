@@ -579,6 +579,8 @@ class Mailbox:
             folders = set(old.context.folders ^ new.context.folders)
             if old.is_cancelled != new.is_cancelled:
                 family_ids += [item.family_id for item in verb.named] + [family_id for family_id, _ in verb.created]
+                if verb.is_deletion():
+                    family_ids += [edition_id for item in verb.named for edition_id in self.find_edition_ids(item.family_id)]
                 if verb.kind in (Kind.RENAME_FOLDER, Kind.DELETE_FOLDER):
                     folders.add(verb.source_folder or verb.folder)
             for family_id in family_ids:

@@ -95,6 +95,7 @@ public final class Families {
         Differences differences = planner.getDifferences();
         folderUsers.addAffectedEmails(differences.computeFolderStarts(), previousPosition, source);
         coveredFolderUsers.addAffectedEmails(differences.computeCoveredFolderStarts(), previousPosition, source);
+        ReliedEditions.addAffectedEmails(differences, source);
         boolean startsFollowing = !followsEveryEmail
                 && planner.getLiveLayout().isDeleted() != planner.getNewPlan().isDeleted();
         if (plan.isVerification() || (startsFollowing && restoresOutdatedMailbox())) {

@@ -1,6 +1,7 @@
 package org.mailrewind.replay.plan;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ public final class Differences {
     private final Map<String, Long> startsByCoveredFolder = new HashMap<>(0);
     private final Map<String, List<Rename>> renamesByFolder = new HashMap<>(0);
     private Long2LongMap startsByEmail = new Long2LongOpenHashMap(0);
+
+    private Long2LongMap deletionsByEmail = new Long2LongOpenHashMap(0);
 
     Differences(Spans spans) {
         this.spans = spans;
@@ -46,6 +49,21 @@ public final class Differences {
         return addRenamedFolders(startsByCoveredFolder);
     }
 
+    /** Returns the first position of each email's {@link #addDeletion} since the last call. */
+    public Long2LongMap takeDeletions() {
+        if (deletionsByEmail.isEmpty()) {
+            return Long2LongMaps.EMPTY_MAP;
+        }
+        Long2LongMap deletions = deletionsByEmail;
+        deletionsByEmail = new Long2LongOpenHashMap(0);
+        return deletions;
+    }
+
+    /** Announces that only one plan deletes a kept message of the email. */
+    void addDeletion(long emailId, long position) {
+        deletionsByEmail.putIfAbsent(emailId, position);
+    }
+
     void addFolder(String name, long position) {
         startsByFolder.putIfAbsent(name, spans.findStart(position));
     }
@@ -68,7 +86,7 @@ public final class Differences {
     }
 
     int getEmailCount() {
-        return startsByEmail.size();
+        return startsByEmail.size() + deletionsByEmail.size();
     }
 
     private Map<String, Long> addRenamedFolders(Map<String, Long> starts) {

@@ -199,6 +199,14 @@ public final class Planner {
         long position = outline.getPosition();
         Verb verb = outline.parseRecord().getVerb();
         outline.visitEmailIds(emailId -> differences.addEmail(emailId, position));
+        // As for a ConfirmSeen, another edition matters only if it differs from the live one.
+        if (outline.isDeletion() && spans.precedesCutover(position)) {
+            for (int index = 0; index < outline.getImageCount(); index++) {
+                if (outline.wasKept(index)) {
+                    differences.addDeletion(outline.getEmailId(index), position);
+                }
+            }
+        }
         if (verb.hasRenameFolder()
                 || (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial())) {
             differences.addFolder(outline.readActionFolder(), position);
