@@ -111,7 +111,7 @@ final class UndoCommand extends MeasurementCommand {
                 phase == Phase.ALL || (recordFile != null && findCluster() != null),
                 "--phase needs --cluster and --record");
         Partition parsedPartition = convertOptions(() -> {
-            preload.validate();
+            preload.validate(accessOptions.usesVerbApi());
             traffic.validate();
             round.validate();
             accessOptions.validate(findCluster() != null);

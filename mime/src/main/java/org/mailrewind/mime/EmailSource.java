@@ -9,6 +9,11 @@ import java.util.function.Function;
 public interface EmailSource {
     ByteBuffer readWhole();
 
+    /** Returns what an index knows of the query's result, without reading the email. */
+    default TextQuery.Answer answerQuery(TextQuery query) {
+        return TextQuery.Answer.UNKNOWN;
+    }
+
     /** Returns the email without the base64 lines that are costly to read. By default it omits nothing. */
     default AbridgedEmail readAbridged(Function<ByteBuffer, MimePart> parser) {
         return new AbridgedEmail(parser.apply(readWhole()), List.of());

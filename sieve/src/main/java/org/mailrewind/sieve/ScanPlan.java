@@ -3,12 +3,16 @@ package org.mailrewind.sieve;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderNames;
+import org.mailrewind.mime.TextQuery;
 
 /**
  * Everything that a script reads, numbered so that an {@link Evaluation} caches it in arrays: a slot per header name,
@@ -20,6 +24,8 @@ final class ScanPlan {
     private final HeaderNames headerNames;
     private final List<ValueSource> sources;
     private final List<Search> searches;
+    private final List<TextQuery.Key> textKeys;
+    private final boolean hasTextQuery;
     private final boolean readsFolders;
     private final boolean computesHeaderName;
     private final boolean tracksDuplicates;
@@ -32,6 +38,8 @@ final class ScanPlan {
                         search.scope().sourceId(),
                         new SubstringSearch(search.keysByTest(), search.scope().collation())))
                 .toList();
+        textKeys = List.copyOf(builder.textKeys);
+        hasTextQuery = builder.hasTextQuery;
         readsFolders = builder.readsFolders;
         computesHeaderName = builder.computesHeaderName;
         tracksDuplicates = builder.tracksDuplicates;
@@ -47,6 +55,14 @@ final class ScanPlan {
 
     List<Search> getSearches() {
         return searches;
+    }
+
+    List<TextQuery.Key> getTextKeys() {
+        return textKeys;
+    }
+
+    boolean hasTextQuery() {
+        return hasTextQuery;
     }
 
     boolean readsBody() {
@@ -86,9 +102,11 @@ final class ScanPlan {
         private final Map<ValueSource, Integer> sourceIds = new LinkedHashMap<>();
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
+        private final Set<TextQuery.Key> textKeys = new LinkedHashSet<>();
         private final LongConsumer memory;
         private long memoryBytes;
         private boolean isNewScript;
+        private boolean hasTextQuery;
         private int bodyTestCount;
         private long substringBytes;
         private long prefilterBytes;
@@ -117,6 +135,12 @@ final class ScanPlan {
         /** Returns the test's index in {@link BodyTestResults}. */
         int addBodyTest() {
             return bodyTestCount++;
+        }
+
+        /** Declares a test that an index can answer, and the keys whose results it should record. */
+        void addTextQuery(Stream<TextQuery.Key> keys) {
+            hasTextQuery = true;
+            keys.takeWhile(_ -> textKeys.size() < TextSummarizer.MAX_KEY_COUNT).forEach(textKeys::add);
         }
 
         int addSource(ValueSource source) {

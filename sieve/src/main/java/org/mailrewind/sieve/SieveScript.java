@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.mime.TextSummary;
 import org.mailrewind.model.FeatureLevel;
 
 /**
@@ -161,6 +162,16 @@ public final class SieveScript {
         return readsBody;
     }
 
+    /** Whether the script has a body test that an index of {@link TextSummary} can answer. */
+    public boolean hasTextQuery() {
+        return plan.hasTextQuery();
+    }
+
+    /** Returns a factory whose summaries record the results of this script's first {@code body :text :contains} keys. */
+    public TextSummary.Factory createSummaryFactory() {
+        return new TextSummarizer(plan.getTextKeys());
+    }
+
     /** If false, the script has no {@code spamtest}. */
     public boolean mayReadSpamScore() {
         return SpamScore.mayBeRead(plan);
@@ -198,7 +209,7 @@ public final class SieveScript {
 
     /** Returns the lower-case names of the header fields that tests read, or null if a run can read others. */
     public @Nullable List<String> findHeaderNames() {
-        return readsBody || plan.readsAnyHeader() ? null : plan.getHeaderNames().listNames();
+        return plan.readsAnyHeader() ? null : plan.getHeaderNames().listNames();
     }
 
     /**

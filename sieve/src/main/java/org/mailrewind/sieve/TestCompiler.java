@@ -183,7 +183,12 @@ final class TestCompiler {
         reader.checkExtension(name, "body");
         MatchOptions options = new MatchOptions(reader, name);
         List<Token> keys = reader.readStringList("a key in quotes");
-        Condition condition = compileKeys(List.of(options.getBodySource()), keys, options);
+        Condition search = compileKeys(List.of(options.getBodySource()), keys, options);
+        // A user's script counts the steps of each search towards its limit, so it may skip none.
+        Condition condition = reader.hasVariables(keys) || reader.getDialect() != Dialect.SITE_FILTER
+                ? search
+                : TextQueries.addIndexLookup(
+                        search, plan, options, keys.stream().map(Token::text).toList());
         Function<Evaluation, List<String>> variableKeys =
                 reader.hasVariables(keys) ? reader.bindParser(keys, UnaryOperator.identity()) : _ -> List.of();
         int testIndex = plan.addBodyTest();

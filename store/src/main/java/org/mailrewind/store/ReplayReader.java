@@ -3,9 +3,13 @@ package org.mailrewind.store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.EmailSource;
+import org.mailrewind.mime.MimePart;
+import org.mailrewind.mime.TextQuery;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -214,6 +218,28 @@ public final class ReplayReader implements AutoCloseable {
     /** Returns the size of the current record's {@link #readHeader}, or zero if that would take a read. */
     public int getHeaderSizeBytes() {
         return header != null ? header.remaining() : entry != null ? entry.getHeaderSizeBytes() : 0;
+    }
+
+    /** Like {@link #openEmail} for the current record's email, but it consults the text index, and reads the header on demand. */
+    public EmailSource openIndexedEmail(EmailId id, boolean isRepeat) {
+        return new EmailSource() {
+            @Override
+            public TextQuery.Answer answerQuery(TextQuery query) {
+                return segments == null
+                        ? TextQuery.Answer.UNKNOWN
+                        : segments.files.getTextIndex().answerQuery(id.value(), query);
+            }
+
+            @Override
+            public ByteBuffer readWhole() {
+                return openEmail(id, readHeader(id, isRepeat)).readWhole();
+            }
+
+            @Override
+            public AbridgedEmail readAbridged(Function<ByteBuffer, MimePart> parser) {
+                return openEmail(id, readHeader(id, isRepeat)).readAbridged(parser);
+            }
+        };
     }
 
     /** See {@link EmailReader#openEmail}. */

@@ -45,6 +45,11 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         return lastPositions == null ? null : SegmentBuilder.sortMailboxIds(lastPositions);
     }
 
+    /** Returns whether this replica's text index covers most positions after {@code position}. */
+    public boolean hasTextIndexAfter(long position) {
+        return segments != null && segments.files.getTextIndex().coversMostPositions(position, getPosition());
+    }
+
     @Override
     synchronized ShardCounters getCounters() {
         if (counters == null) {

@@ -46,6 +46,11 @@ public final class VerbApiService implements MailService {
         return client;
     }
 
+    /** Stores {@code source} as the mailbox's active script. */
+    public void activateScript(String address, String source, CommandRunner runner) throws IOException {
+        new VerbApiSession(client, requestIds, address, runner).activateScript(source);
+    }
+
     @Override
     public MailboxSession openMailbox(String address, CommandRunner runner) {
         return new VerbApiSession(client, requestIds, address, runner);

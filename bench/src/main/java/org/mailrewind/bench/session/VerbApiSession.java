@@ -41,6 +41,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.Placed;
+import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.client.proto.RenameFolderRequest;
 import org.mailrewind.client.proto.RequestId;
 import org.mailrewind.client.proto.Selection;
@@ -297,6 +298,14 @@ final class VerbApiSession implements MailboxSession, DeliverySession {
         folders.clear();
         list.getFoldersList().forEach(status -> folders.put(status.getName(), status));
         return list;
+    }
+
+    void activateScript(String source) throws IOException {
+        writeOnce(newRequest()
+                .setPutScript(PutScript.newBuilder()
+                        .setName("rules")
+                        .setSource(source)
+                        .setActivate(true)));
     }
 
     private MailboxRequest.Builder newRequest() {

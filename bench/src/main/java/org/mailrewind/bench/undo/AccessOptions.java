@@ -72,6 +72,10 @@ public final class AccessOptions {
         }
     }
 
+    public boolean usesVerbApi() {
+        return usesVerbApi;
+    }
+
     public boolean usesTls() {
         return usesTls;
     }

@@ -38,6 +38,12 @@ public final class PreloadOptions {
                     + " (default: ${DEFAULT-VALUE}).")
     int passCount = 4;
 
+    @Option(
+            names = "--user-script-percent",
+            paramLabel = "N",
+            description = "Mailboxes with a Sieve script of their own; needs --verb-api (default: 0).")
+    int userScriptPercent;
+
     int getPreexistingMessageCount(Variant variant) {
         return Objects.requireNonNullElse(preexistingMessageCount, variant.realistic() ? 50 : 0);
     }
@@ -47,7 +53,13 @@ public final class PreloadOptions {
     }
 
     /** Throws {@link IllegalArgumentException} for an option that is out of range. */
-    public void validate() {
+    public void validate(boolean usesVerbApi) {
+        if (userScriptPercent < 0 || userScriptPercent > 100) {
+            throw new IllegalArgumentException("--user-script-percent must be from 0 to 100");
+        }
+        if (userScriptPercent > 0 && !usesVerbApi) {
+            throw new IllegalArgumentException("--user-script-percent needs --verb-api");
+        }
         if (passCount < 1) {
             throw new IllegalArgumentException("--passes must be positive");
         }

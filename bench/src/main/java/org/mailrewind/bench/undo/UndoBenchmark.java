@@ -17,6 +17,7 @@ import org.mailrewind.bench.incident.Incident;
 import org.mailrewind.bench.incident.MailKind;
 import org.mailrewind.bench.load.HistoryPlayer;
 import org.mailrewind.bench.load.LiveTraffic;
+import org.mailrewind.bench.load.UserScripts;
 import org.mailrewind.bench.load.Verifier;
 import org.mailrewind.bench.report.LoadResult;
 import org.mailrewind.bench.report.MailboxReads;
@@ -27,6 +28,7 @@ import org.mailrewind.bench.report.Verification;
 import org.mailrewind.bench.session.CommandRunner;
 import org.mailrewind.bench.session.MailService;
 import org.mailrewind.bench.session.ProtocolService;
+import org.mailrewind.bench.session.VerbApiService;
 
 /** One partition's part in an incident: load it, then undo it any number of times, verifying after each. */
 public final class UndoBenchmark {
@@ -105,6 +107,10 @@ public final class UndoBenchmark {
         }
         if (partition.isFirst()) {
             operator.setFilter(Filter.REPAIRED);
+        }
+        if (options.userScriptPercent > 0) {
+            UserScripts.activateScripts(
+                    (VerbApiService) access.bulkService, incident, mailboxes, options.userScriptPercent);
         }
         barrier.await("created");
 

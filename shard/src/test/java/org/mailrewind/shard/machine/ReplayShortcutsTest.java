@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.mime.EmailSource;
+import org.mailrewind.mime.TextQuery;
+import org.mailrewind.mime.TextSummary;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
@@ -36,10 +41,12 @@ import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TextIndexBuilder;
 import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.text.TextIndex;
 
 /** Compares replays from segments and with detectors with the plain replay that a verification runs. */
 class ReplayShortcutsTest extends ShardFixture {
@@ -60,6 +67,7 @@ class ReplayShortcutsTest extends ShardFixture {
     private Random random = new Random(0);
     private String activeSource = "";
     private long activeVersion;
+    private int distinctEmailCount = 200;
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("shortcuts.seeds", 40));
@@ -138,6 +146,60 @@ class ReplayShortcutsTest extends ShardFixture {
         for (boolean usesShortcuts : List.of(false, true)) {
             assertThat(replay("discard;", 0, usesShortcuts).diff().getChangesList())
                     .hasSize(changeCount);
+        }
+    }
+
+    @Test
+    void textIndexMatchesThePlainReplayAndAVerificationIgnoresIt() throws IOException {
+        String template =
+                "require [\"body\", \"fileinto\"]; if allof (exists \"X-Score\", body %s) { fileinto \"Junk\"; }";
+        activateFilter(template.formatted(":contains [\"word1\", \"d2\"]"));
+        distinctEmailCount = 10 * TextIndex.POSITIONS_PER_FILE;
+        while (shard.read(ShardView::getPosition) < TextIndex.POSITIONS_PER_FILE + 20) {
+            shard.apply(createDelivery());
+        }
+        TextSummary.Factory factory = FilterEvaluator.compile(activeSource).createSummaryFactory();
+        Path file = buildTextIndex(factory);
+
+        for (String test :
+                List.of(":contains \"d2\"", ":contains [\"word1\", \"WORD3\", \"d4\"]", ":matches \"word5*\"")) {
+            Result expected = replay(template.formatted(test), 0, false);
+            assertThat(expected.diff().getChangesCount()).isPositive();
+            assertThat(replay(template.formatted(test), 0, true)).isEqualTo(expected);
+        }
+
+        String source = template.formatted(":contains \"word6\"");
+        Result expected = replay(source, 0, false);
+        Files.delete(file);
+        shard.restart();
+        buildTextIndex(new TextSummary.Factory() {
+            @Override
+            public List<TextQuery.Key> getKeys() {
+                return factory.getKeys();
+            }
+
+            @Override
+            public TextSummary summarizeEmail(EmailSource email, long sizeBytes, LongConsumer memory) {
+                return factory.summarizeEmail(() -> ByteBuffer.allocate(0), 0, memory);
+            }
+        });
+        assertThat(replay(source, 0, true))
+                .as("a replay trusts the false summaries")
+                .isNotEqualTo(expected);
+        assertThat(replay(source, 0, false)).isEqualTo(expected);
+    }
+
+    /** Returns the index's only file. */
+    private Path buildTextIndex(TextSummary.Factory factory) throws IOException {
+        shard.updateSegments(Long.MAX_VALUE);
+        try (ShardView view = shard.openReplayView()) {
+            assertThat(view.hasTextIndexAfter(0)).isFalse();
+            TextIndexBuilder.updateIndex(view, () -> factory, Long.MAX_VALUE);
+            assertThat(view.hasTextIndexAfter(0)).isTrue();
+        }
+        try (Stream<Path> files =
+                Files.list(shard.listSegmentFiles().getFirst().getParent().resolveSibling("text-index"))) {
+            return files.findFirst().orElseThrow();
         }
     }
 
@@ -328,7 +390,7 @@ class ReplayShortcutsTest extends ShardFixture {
         }
         text.append(random.nextInt(20) == 0 ? "X-Padding: " + "x".repeat(random.nextInt(80_000)) + "\r\n" : "");
         ByteString bytes = ByteString.copyFromUtf8(text + insertDigits("\r\nword#\r\n"));
-        MailboxRequest.Builder request = Requests.deliver("m" + random.nextInt(200));
+        MailboxRequest.Builder request = Requests.deliver("m" + random.nextInt(distinctEmailCount));
         request.getDeliverBuilder().getContentBuilder().setData(bytes);
         request.getDeliverBuilder().getEnvelopeBuilder().setSender(insertDigits("sender#@example.net"));
         ByteBuffer email = ByteBuffer.wrap(bytes.toByteArray());

@@ -4,17 +4,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.mailrewind.store.kv.ValuePointer;
 
 /**
- * Loads segment files into the page cache in large blocks. A replay reads nearly all bodies of its window, but by
- * mailbox, while a segment holds them in the order of their arrival. Thread-safe.
+ * Loads segment files into the page cache in large blocks. Without a text index, a replay reads nearly all bodies
+ * of its window, but by mailbox, while a segment holds them in the order of their arrival. Thread-safe.
  */
 public final class BodySegmentReadAhead {
     private static final int BLOCK_BYTES = 1 << 20;
+    private static final int MAX_BLOCK_COUNT = 1 << 15;
+
+    /** A block is loaded at this read of a value in it, so the few candidates that a text index leaves are read alone. */
+    private static final int MIN_READ_COUNT = 16;
+
+    private record Block(long segmentNumber, int index) {}
 
     /** A pause this long ends a replay. Loading a block once per replay bounds the reads if the page cache is small. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
@@ -23,17 +28,17 @@ public final class BodySegmentReadAhead {
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(BLOCK_BYTES));
 
     private final BodySegmentFiles files;
-    private final Map<Long, BitSet> loadedBlocks = new HashMap<>();
+    private final Map<Block, Integer> readCounts = new HashMap<>();
     private long lastUseNanos = System.nanoTime();
 
     public BodySegmentReadAhead(BodySegmentFiles files) {
         this.files = files;
     }
 
-    /** Reads the block in which the value starts, unless the current replay has read it. */
+    /** Reads the block in which the value starts, once the current replay has needed enough of its values. */
     void loadBlock(ValuePointer pointer) {
         int blockIndex = pointer.offset() / BLOCK_BYTES;
-        if (markLoaded(pointer.segmentNumber(), blockIndex)) {
+        if (countRead(pointer.segmentNumber(), blockIndex)) {
             try (FileChannel channel = FileChannel.open(files.getPath(pointer.segmentNumber()))) {
                 channel.read(BUFFER.get().clear(), (long) blockIndex * BLOCK_BYTES);
             } catch (IOException _) {
@@ -42,15 +47,12 @@ public final class BodySegmentReadAhead {
         }
     }
 
-    private synchronized boolean markLoaded(long segmentNumber, int blockIndex) {
+    private synchronized boolean countRead(long segmentNumber, int blockIndex) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastUseNanos > IDLE_TIMEOUT.toNanos()) {
-            loadedBlocks.clear();
+        if (nowNanos - lastUseNanos > IDLE_TIMEOUT.toNanos() || readCounts.size() > MAX_BLOCK_COUNT) {
+            readCounts.clear();
         }
         lastUseNanos = nowNanos;
-        BitSet blocks = loadedBlocks.computeIfAbsent(segmentNumber, _ -> new BitSet());
-        boolean loaded = blocks.get(blockIndex);
-        blocks.set(blockIndex);
-        return !loaded;
+        return readCounts.merge(new Block(segmentNumber, blockIndex), 1, Integer::sum) == MIN_READ_COUNT;
     }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.segment.SegmentIndex.Run;
+import org.mailrewind.store.text.TextIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ public final class ReplaySegments {
     final Path directory;
     private final RecentVerbs recentVerbs = new RecentVerbs();
     private final SegmentPlanner planner;
+    private final TextIndex textIndex;
 
     /** In position order, without overlaps. */
     private volatile List<ReplaySegment> segments = List.of();
@@ -38,6 +40,7 @@ public final class ReplaySegments {
      */
     public ReplaySegments(Path databaseDirectory, long position) {
         directory = databaseDirectory.resolve("replay-segments");
+        textIndex = new TextIndex(databaseDirectory, position);
         planner = new SegmentPlanner(this);
         for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
             ReplaySegment segment = ReplaySegment.parsePath(file.toPath());
@@ -55,6 +58,10 @@ public final class ReplaySegments {
 
     public RecentVerbs getRecentVerbs() {
         return recentVerbs;
+    }
+
+    public TextIndex getTextIndex() {
+        return textIndex;
     }
 
     public SegmentPlanner getPlanner() {

@@ -71,8 +71,12 @@ class BenchIT {
             String common = "bench undo --tls --verb-api --record "
                     + commandLine.getCluster().resolve("record");
             commandLine.run((common + " --phase load --realistic --verbs 2000 --mailboxes 40 --changed-percent 30-60"
-                            + " --preexisting-messages 5 --older-verbs 30")
+                            + " --preexisting-messages 5 --older-verbs 30 --user-script-percent 20")
                     .split(" "));
+            assertThat(commandLine
+                            .run("sieve", "list", "user3@s1.bench.example")
+                            .findValuesAsText("active"))
+                    .containsExactly("true");
             commandLine.run("cluster", "down");
             runSnapshotScript("save", commandLine.getCluster());
 

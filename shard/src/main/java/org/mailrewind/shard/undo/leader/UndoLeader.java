@@ -261,9 +261,12 @@ public final class UndoLeader {
                 ShardPlan plan = ShardPlan.create(view, current);
                 StepWorker worker = new StepWorker(shard, resources, current, plan, step.cache(), this::isStopped);
                 MailboxListing listing = MailboxListing.read(view, current, plan, this::isStopped);
+                // Only a leader builds the text index, so a follower would read every body.
+                boolean isIndexed = view.hasTextIndexAfter(plan.getStartPosition()) && plan.usesTextIndex();
                 // Release 0.1.0 would report a task as completed without seeing its mailboxes.
-                List<NodeAddress> followers =
-                        view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? shard.listFollowers() : List.of();
+                List<NodeAddress> followers = view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) && !isIndexed
+                        ? shard.listFollowers()
+                        : List.of();
                 return () -> new StepDriver(step, worker, listing, followers);
             }
         }

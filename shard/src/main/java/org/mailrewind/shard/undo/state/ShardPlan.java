@@ -106,6 +106,13 @@ public final class ShardPlan {
         return usesShortcuts;
     }
 
+    /** Returns whether the open repair's filter has a body test that a text index can answer. */
+    public boolean usesTextIndex() {
+        return usesShortcuts
+                && getDecodingVersion(getUndo()) == DecodingVersion.LATEST
+                && getFilter(getUndo()).getProgram().script().hasTextQuery();
+    }
+
     /** Returns whether the repair of {@code undo} would get the delivery's recorded verdict from its recorded filter version. */
     public boolean trustsRecordedVerdict(ShardReader reader, long undo, DeliveryOutline delivery) {
         // A repeat was filtered with its own trace headers, which its record may lack.

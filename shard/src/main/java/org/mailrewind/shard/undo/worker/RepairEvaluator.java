@@ -313,7 +313,7 @@ final class RepairEvaluator {
                 getOwnHeader(delivery, header),
                 UnaryOperator.identity(),
                 script.readsBody() || hasLargeHeader
-                        ? live.getReader().openEmail(delivery.getEmailId(), header)
+                        ? live.getReader().openIndexedEmail(delivery.getEmailId(), delivery.isRepeat())
                         : NO_BODY,
                 folderExists,
                 duplicates,

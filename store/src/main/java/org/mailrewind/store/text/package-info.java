@@ -1,0 +1,2 @@
+/** Derived files that answer body tests without the bodies. */
+package org.mailrewind.store.text;
