@@ -3,7 +3,7 @@ package org.mailrewind.mime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code body :text} test as a {@link TextSummary} can answer it. An index caches answers by the query's identity. */
+/** A {@code body :text} test as a {@link TextSummary} can answer it. */
 public final class TextQuery {
     private static final int MAX_GRAMS_PER_TERM = 64;
 
@@ -34,11 +34,23 @@ public final class TextQuery {
         }
     }
 
+    private final String cacheKey;
     private final Iterable<Term> terms;
 
-    /** Each iteration may compute {@code terms} again, so that a compiled script holds no grams. */
-    public TextQuery(Iterable<Term> terms) {
+    /**
+     * Creates a query.
+     *
+     * @param cacheKey must differ between queries with different terms
+     * @param terms may be computed again in each iteration, so that a compiled script holds no grams
+     */
+    public TextQuery(String cacheKey, Iterable<Term> terms) {
+        this.cacheKey = cacheKey.intern();
         this.terms = terms;
+    }
+
+    /** Returns a key that the same test has in every script, such as the many residual scripts of one repair. */
+    public String getCacheKey() {
+        return cacheKey;
     }
 
     public Iterable<Term> getTerms() {

@@ -1,6 +1,7 @@
 package org.mailrewind.sieve;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.DecodingVersion;
@@ -27,7 +28,11 @@ final class TextQueries {
         }
         plan.addTextQuery(
                 type == MatchType.CONTAINS ? keys.stream().map(key -> createKey(key, options)) : Stream.empty());
+        String cacheKey = keys.stream()
+                .map(key -> key.length() + " " + key)
+                .collect(Collectors.joining("", type + " " + options.getCollation() + " ", ""));
         TextQuery query = new TextQuery(
+                cacheKey,
                 () -> keys.stream().map(key -> createTerm(key, options)).iterator());
         return evaluation -> {
             Answer answer = evaluation.getVersion() == DecodingVersion.LATEST

@@ -161,8 +161,14 @@ class ReplayShortcutsTest extends ShardFixture {
         TextSummary.Factory factory = FilterEvaluator.compile(activeSource).createSummaryFactory();
         Path file = buildTextIndex(factory);
 
-        for (String test :
-                List.of(":contains \"d2\"", ":contains [\"word1\", \"WORD3\", \"d4\"]", ":matches \"word5*\"")) {
+        for (String test : List.of(
+                ":contains \"d2\"",
+                ":contains :comparator \"i;octet\" \"WORD3\"",
+                ":contains \"WORD3\"",
+                ":contains \"word1\"",
+                ":is \"word1\"",
+                ":contains [\"word1\", \"WORD3\", \"d4\"]",
+                ":matches \"word5*\"")) {
             Result expected = replay(template.formatted(test), 0, false);
             assertThat(expected.diff().getChangesCount()).isPositive();
             assertThat(replay(template.formatted(test), 0, true)).isEqualTo(expected);

@@ -148,6 +148,6 @@ class TextIndexTest extends ShardFixture {
 
     private static TextQuery createQuery(String key) {
         return new TextQuery(
-                List.of(TextQuery.Term.ofLiterals(new TextQuery.Key(key, true), List.of(ByteRange.of(key)))));
+                key, List.of(TextQuery.Term.ofLiterals(new TextQuery.Key(key, true), List.of(ByteRange.of(key)))));
     }
 }

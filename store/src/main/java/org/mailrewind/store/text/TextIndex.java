@@ -31,7 +31,7 @@ public final class TextIndex {
     private static final String SUFFIX = "." + DecodingVersion.LATEST + ".text1";
     private static final Logger LOG = LoggerFactory.getLogger(TextIndex.class);
 
-    private record Entry(long sizeBytes, Map<TextQuery, SoftReference<Answers>> cache) {}
+    private record Entry(long sizeBytes, Map<String, SoftReference<Answers>> cache) {}
 
     private final Path directory;
     private final NavigableMap<Long, Entry> entries = new ConcurrentSkipListMap<>();
@@ -71,11 +71,11 @@ public final class TextIndex {
         }
         try {
             synchronized (entry.cache) {
-                SoftReference<Answers> cached = entry.cache.get(query);
+                SoftReference<Answers> cached = entry.cache.get(query.getCacheKey());
                 Answers answers = cached == null ? null : cached.get();
                 if (answers == null) {
                     answers = TextIndexFile.runQuery(getPath(fileIndex), fileIndex, query);
-                    entry.cache.put(query, new SoftReference<>(answers));
+                    entry.cache.put(query.getCacheKey(), new SoftReference<>(answers));
                 }
                 return answers;
             }
