@@ -23,6 +23,7 @@
     <module>coordinator</module>
     <module>login</module>
     <module>managesieve</module>
+    <module>backup</module>
     <module>smtp</module>
     <module>imap</module>
     <module>admin</module>
@@ -54,6 +55,13 @@
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
         <version>2.23.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

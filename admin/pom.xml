@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.mailrewind</groupId>
-      <artifactId>mailrewind-coordinator</artifactId>
+      <artifactId>mailrewind-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

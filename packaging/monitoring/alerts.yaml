@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The share of mail that reaches INBOX is a fifth below its daily mean. Check the filter in the console."
+      - alert: MailrewindBackupBehind
+        expr: max(mailrewind_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup is more than a minute behind. Run `mailrewind cluster status`."
       - alert: MailrewindIncident
         expr: sum(mailrewind_incidents) > 0
         for: 2m

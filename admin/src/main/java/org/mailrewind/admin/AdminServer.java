@@ -3,11 +3,13 @@ package org.mailrewind.admin;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.Authenticator;
 import org.mailrewind.admin.http.HttpConnection;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.admin.routes.Backend;
+import org.mailrewind.admin.routes.BackupRoutes;
 import org.mailrewind.admin.routes.ClusterRoutes;
 import org.mailrewind.admin.routes.DeliveryRoutes;
 import org.mailrewind.admin.routes.FilterRoutes;
@@ -21,6 +23,7 @@ import org.mailrewind.admin.routes.RecoveryRoutes;
 import org.mailrewind.admin.routes.RestoreRoutes;
 import org.mailrewind.admin.routes.ScriptRoutes;
 import org.mailrewind.admin.routes.UndoRoutes;
+import org.mailrewind.backup.BackupService;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.security.Connection;
@@ -36,6 +39,7 @@ public final class AdminServer implements Protocol {
             List<AdminToken> tokens,
             StorageAgent agent,
             ShardClient shardClient,
+            @Nullable BackupService backup,
             boolean hasScanner,
             boolean hasRelay,
             Supplier<String> scrapeMetrics) {
@@ -45,6 +49,7 @@ public final class AdminServer implements Protocol {
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
         new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
+        new BackupRoutes(backend, agent, backup).register(router);
         new MailboxRoutes(backend).register(router);
         new MigrationRoutes(backend).register(router);
         new OperationRoutes(backend).register(router);

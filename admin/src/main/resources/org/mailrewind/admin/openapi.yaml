@@ -424,6 +424,70 @@ paths:
                   changed: {type: integer}
                   verdict_changes: {type: array, items: {$ref: "#/components/schemas/VerdictChange"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/backup:
+    get:
+      summary: The instants that the backup can restore
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: The id of another cluster's backup}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                properties:
+                  id: {type: string}
+                  time: {type: string, description: The cluster's time}
+                  start: {type: [string, "null"]}
+                  end: {type: [string, "null"]}
+                  lag_seconds: {type: [number, "null"]}
+                  gaps: {type: array, items: {properties: {start: {type: string}, end: {type: string}}}}
+  /api/v1/backup/verify:
+    post:
+      summary: Read the whole backup
+      requestBody:
+        content:
+          application/json:
+            schema: {properties: {job: {type: string, description: A random id. Repeat the request with it while the response has `running`.}, from: {type: string}}, required: [job]}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {running: {type: boolean}, done_bytes: {type: integer}, total_bytes: {type: integer}, id: {type: string}, objects: {type: integer}, size_bytes: {type: integer}, problems: {type: array, items: {type: string}}}}
+  /api/v1/backup/restore:
+    post:
+      summary: Create a cluster from the backup, on the first of cluster.storage_nodes
+      requestBody:
+        content:
+          application/json:
+            schema: {properties: {job: {type: string, description: A random id. Repeat the request with it while the response has `running`.}, from: {type: string}, at: {type: string}}, required: [job]}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {running: {type: boolean}, done_bytes: {type: integer}, total_bytes: {type: integer}, from: {type: string}, time: {type: string}, storage_node_count: {type: integer}, shard_count: {type: integer}}}
+  /api/v1/backup/copies:
+    post:
+      summary: Download a mailbox's shard to this node, whose GET requests for that mailbox then read it if they have backup_copy=ID
+      requestBody:
+        content:
+          application/json:
+            schema: {properties: {job: {type: string, description: A random id. Repeat the request with it while the response has `running`.}, from: {type: string}, at: {type: string}, mailbox: {type: string}}, required: [job, mailbox]}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {running: {type: boolean}, done_bytes: {type: integer}, total_bytes: {type: integer}, id: {type: string}, from: {type: string}, time: {type: string}}}
+  /api/v1/backup/copies/{id}:
+    delete:
+      summary: Delete a copy, which otherwise goes after 10 minutes without a read
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK}
   /api/v1/deliveries:
     get:
       summary: Delivery counts by time, filter version and verdict

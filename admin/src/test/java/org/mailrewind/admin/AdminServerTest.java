@@ -120,6 +120,7 @@ class AdminServerTest {
                         new AdminToken("monitoring", SCRAPER, AdminToken.Role.METRICS)),
                 agent,
                 shards,
+                null,
                 true,
                 false,
                 () -> "up 1\n");

@@ -149,6 +149,11 @@ public interface RaftGroup<A, R> {
         return Optional.empty();
     }
 
+    /** Returns a reader of this replica's files. */
+    default CommittedData getCommittedData() {
+        throw new UnsupportedOperationException("group " + getId() + " stores no log");
+    }
+
     /** Writes a checkpoint now and cuts the log. Checkpoints also happen by themselves as the log grows. */
     CompletableFuture<Void> writeCheckpoint();
 

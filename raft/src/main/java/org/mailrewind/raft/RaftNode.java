@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.rpc.NodeAddress;
 
 /**
@@ -88,6 +89,15 @@ public interface RaftNode extends AutoCloseable {
 
     /** Applies the whole log of a stopped group to its state, and calls {@link StateMachine#keepDiscardedState}. Blocks. */
     default void keepDiscardedState(String groupId, StateMachine<?, ?> stateMachine) throws IOException {}
+
+    /**
+     * Gives a group without data a checkpoint of {@code stateMachine}, as if {@code voters} had committed {@code entry}. Call it
+     * with the same state on each of them, before any starts the group. Blocks.
+     */
+    default void seedGroup(String groupId, List<NodeAddress> voters, StateMachine<?, ?> stateMachine, LogPosition entry)
+            throws IOException {
+        throw new UnsupportedOperationException("this node stores no log");
+    }
 
     /** Makes the bytes that the state machines have yet to write to their files count against the disk reserve. */
     default void setUnflushedBytesProbe(LongSupplier probe) {}

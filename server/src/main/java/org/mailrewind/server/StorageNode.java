@@ -1,6 +1,7 @@
 package org.mailrewind.server;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -10,10 +11,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.admin.routes.Backend;
 import org.mailrewind.admin.routes.IncidentMonitor;
+import org.mailrewind.backup.BackupService;
+import org.mailrewind.backup.store.BackupException;
+import org.mailrewind.backup.store.DirectoryStore;
+import org.mailrewind.backup.store.EncryptedStore;
+import org.mailrewind.backup.store.ObjectStore;
+import org.mailrewind.backup.store.S3Store;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.node.ClusterClock;
@@ -38,6 +48,7 @@ import org.mailrewind.security.PasswordHashes;
 import org.mailrewind.security.SecretBox;
 import org.mailrewind.security.SecretFiles;
 import org.mailrewind.server.config.Addresses;
+import org.mailrewind.server.config.BackupSettings;
 import org.mailrewind.server.config.ClusterSettings;
 import org.mailrewind.server.config.NodeConfiguration;
 import org.mailrewind.server.config.ScannerSettings;
@@ -95,6 +106,7 @@ final class StorageNode {
                 shards.getReplicas(),
                 shardClient,
                 context.registry));
+        AtomicReference<@Nullable BackupService> backup = new AtomicReference<>();
         StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());
         agentOptions.initialNodes().stream()
@@ -109,9 +121,14 @@ final class StorageNode {
                 rpcServer,
                 transport.getClient(),
                 shardClient,
-                new HostedReplicas(shards, outbox),
+                new HostedReplicas(shards, outbox, backup),
                 context.registry));
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
+        Optional<BackupService.Options> backupOptions = createBackupOptions(configuration);
+        if (backupOptions.isPresent()) {
+            backup.set(context.register(
+                    new BackupService(backupOptions.get(), agent, raft, shards, rpcServer, context.registry)));
+        }
         agent.start();
         shards.startHashWrapping(PasswordHashes::wrapIfWeak);
         context.register(
@@ -120,9 +137,33 @@ final class StorageNode {
                 context.credentials.tokens(),
                 agent,
                 shardClient,
+                backup.get(),
                 configuration.scanner().url() != null,
                 configuration.relay().address() != null,
                 context.registry::scrape));
+    }
+
+    private static Optional<BackupService.Options> createBackupOptions(NodeConfiguration configuration)
+            throws IOException {
+        BackupSettings backup = configuration.backup();
+        URI url = backup.url();
+        if (url == null) {
+            return Optional.empty();
+        }
+        String secret = SecretFiles.readToken(Objects.requireNonNull(backup.keyFile()));
+        ObjectStore store;
+        try {
+            store = url.getAuthority() == null
+                    ? new DirectoryStore(Path.of(url))
+                    : new S3Store(
+                            url, backup.endpoint(), backup.region(), Objects.requireNonNull(backup.credentialsFile()));
+        } catch (BackupException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        return Optional.of(new BackupService.Options(
+                new EncryptedStore(store, secret),
+                backup.retention(),
+                configuration.dataDirectory().resolve("backup-downloads")));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {
@@ -163,7 +204,8 @@ final class StorageNode {
                 cluster.rebuildDelay());
     }
 
-    private record HostedReplicas(ShardHost host, OutboxService outbox) implements ShardReplicas {
+    private record HostedReplicas(ShardHost host, OutboxService outbox, AtomicReference<@Nullable BackupService> backup)
+            implements ShardReplicas {
         @Override
         public RaftGroup<?, ?> start(int shard, int shardCount, List<NodeAddress> initialVoters) throws IOException {
             return host.startReplica(shard, initialVoters);
@@ -217,7 +259,11 @@ final class StorageNode {
 
         @Override
         public List<String> listWarnings() {
-            return Stream.concat(host.listWarnings().stream(), outbox.findWarning().stream())
+            return Stream.of(
+                            host.listWarnings().stream(),
+                            outbox.findWarning().stream(),
+                            Stream.ofNullable(backup.get()).flatMap(service -> service.findWarning().stream()))
+                    .flatMap(Function.identity())
                     .toList();
         }
 

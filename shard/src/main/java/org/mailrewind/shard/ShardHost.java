@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -87,6 +88,7 @@ public final class ShardHost implements AutoCloseable {
     private final ScheduledExecutorService warmUpTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
     private final BackgroundDeferral deferral = new BackgroundDeferral();
+    private final AtomicInteger lastCopyNumber = new AtomicInteger(Integer.MAX_VALUE);
     private final Timer requestTimer;
     private final Future<?> maintenanceTask;
     private volatile @Nullable NodeRenewals nodeRenewals;
@@ -237,6 +239,17 @@ public final class ShardHost implements AutoCloseable {
             replicas.put(shard, replica);
         }
         return replica.getGroup();
+    }
+
+    /** Opens the data of a shard that does not run on this node. */
+    public StoppedReplica openStoppedReplica(int shard) throws IOException {
+        return new StoppedReplica(new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory));
+    }
+
+    /** Opens a state in {@code directory} that belongs to none of the cluster's shards. */
+    public StoppedReplica openShardCopy(Path directory) throws IOException {
+        return new StoppedReplica(
+                new ShardReplica(lastCopyNumber.decrementAndGet(), directory, resources, raftNode, undoFactory));
     }
 
     /** Stops a replica, if it runs, and keeps its data. */

@@ -327,6 +327,13 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
         }
     }
 
+    /** Returns the state machine of a replica that will never start. */
+    ShardStateMachine detachStateMachine() {
+        group.completeExceptionally(
+                new RaftException(RaftException.Reason.NOT_LEADER, "the replica is being restored"));
+        return stateMachine;
+    }
+
     ShardUndo getUndo() {
         return undo;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.mailrewind.model.MemoryBudget;
 import org.slf4j.Logger;
@@ -76,6 +78,7 @@ public final class Router {
     private final Authenticator authenticator;
     private final List<Route> routes = new ArrayList<>();
     private final Set<String> helpdeskRoutes = new HashSet<>();
+    private final Map<String, BiConsumer<String, Router>> registrarsByParameter = new HashMap<>();
     /** Each level has its own, so that long polls of a read-only token keep out neither probes nor an operator's action. */
     private final Map<Access, Semaphore> permitsByAccess = new EnumMap<>(Access.class);
 
@@ -114,6 +117,24 @@ public final class Router {
         helpdeskRoutes.add(method + " " + API_PREFIX + path);
     }
 
+    /** Lets an admin token's GET with the query parameter {@code name} use the routes that {@code registrar} adds for its value. */
+    public void redirectReads(String name, BiConsumer<String, Router> registrar) {
+        registrarsByParameter.put(name, registrar);
+    }
+
+    private List<Route> selectRoutes(HttpRequest head, QueryStringDecoder uri, Optional<AdminToken> token) {
+        for (Map.Entry<String, BiConsumer<String, Router>> entry : registrarsByParameter.entrySet()) {
+            List<String> values = uri.parameters().get(entry.getKey());
+            if (values != null && head.method().equals(HttpMethod.GET)) {
+                checkAccess(Access.ADMIN, token);
+                Router redirected = new Router(authenticator);
+                entry.getValue().accept(values.getFirst(), redirected);
+                return redirected.routes;
+            }
+        }
+        return routes;
+    }
+
     /** Returns each route as {@code METHOD path}. */
     public List<String> listRoutes() {
         return routes.stream().map(route -> route.method() + " " + route.path()).toList();
@@ -126,7 +147,7 @@ public final class Router {
                 .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
                 .toList();
         Optional<AdminToken> token = authenticator.findToken(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
-        for (Route route : routes) {
+        for (Route route : selectRoutes(head, uri, token)) {
             Optional<Map<String, String>> pathParameters =
                     route.match(head.method().name(), segments);
             if (pathParameters.isPresent()) {

@@ -37,7 +37,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 
 /** Blocking access to the coordinator and the shards, for request handlers. */
-public final class Backend {
+public sealed class Backend permits CopyBackend {
     static final Duration SHARD_TIMEOUT = Duration.ofSeconds(15);
     /** How long a response may wait for work that the cluster finishes by itself. */
     static final int COMPLETION_WAIT_MS = 15_000;
@@ -56,6 +56,10 @@ public final class Backend {
     public Backend(StorageAgent agent, ShardClient shards) {
         this.agent = agent;
         this.shards = shards;
+    }
+
+    Backend(Backend other) {
+        this(other.agent, other.shards);
     }
 
     Topology getTopology() {

@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -46,12 +47,14 @@ public final class AdminClient {
     private final List<URI> endpoints;
     private final String authorization;
     private final Duration retryTimeout;
+    private final UnaryOperator<Resource> addParameters;
     private volatile int endpointIndex;
     private volatile boolean contacted;
 
     /** Creates a client that retries each request for up to {@code retryTimeout}. */
     public AdminClient(ClientConfiguration configuration, Duration retryTimeout) throws IOException {
         this.retryTimeout = retryTimeout;
+        addParameters = UnaryOperator.identity();
         endpoints = configuration.adminUrls().stream().map(URI::create).toList();
         authorization = "Bearer " + SecretFiles.readToken(configuration.tokenFile());
         HttpClient.Builder builder = createHttpBuilder();
@@ -64,6 +67,20 @@ public final class AdminClient {
         http = builder.build();
         // The JVM's exit waits 300 ms for a selector thread that is still running.
         Runtime.getRuntime().addShutdownHook(new Thread(http::shutdownNow));
+    }
+
+    private AdminClient(AdminClient other, UnaryOperator<Resource> addParameters) {
+        this.addParameters = addParameters;
+        http = other.http;
+        endpoints = List.of(other.endpoints.get(other.endpointIndex));
+        authorization = other.authorization;
+        retryTimeout = other.retryTimeout;
+        contacted = true;
+    }
+
+    /** Returns a client that adds a query parameter to each request, and stays with the node that has answered last. */
+    public AdminClient withParameter(String name, String value) {
+        return new AdminClient(this, resource -> resource.with(name, value));
     }
 
     /** Initializes the classes that a first request needs. It opens no connection and reads no configuration. */
@@ -195,8 +212,9 @@ public final class AdminClient {
             int index = (firstIndex + attempt) % endpoints.size();
             URI endpoint = endpoints.get(index);
             try {
-                HttpResponse<byte[]> response = awaitResponse(
-                        request.uri(endpoint.resolve(resource.target())).build());
+                HttpResponse<byte[]> response = awaitResponse(request.uri(
+                                endpoint.resolve(addParameters.apply(resource).target()))
+                        .build());
                 contacted = true;
                 if (response.statusCode() == 200) {
                     endpointIndex = index;

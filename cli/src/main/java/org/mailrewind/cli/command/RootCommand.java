@@ -43,6 +43,7 @@ public final class RootCommand {
             ClusterCommands.class,
             ServerCommand.class,
             DiskCommands.class,
+            BackupCommands.class,
             MailboxCommands.class,
             AliasCommands.class,
             FilterCommands.class,

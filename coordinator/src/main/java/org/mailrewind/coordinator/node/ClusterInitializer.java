@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UnavailableException;
@@ -55,7 +56,7 @@ final class ClusterInitializer {
         }
         if (isSoleNodeWithReplicas(answers)) {
             // No other node has a copy of the lost file. The coordinator's replica has the latest topology.
-            store.adopt(computeInitialTopology(answers));
+            store.adopt(computeInitialTopology(answers, options.shardCount()));
         } else if (uptime.get().compareTo(nextWarningUptime) >= 0) {
             nextWarningUptime = uptime.get().plus(WARNING_INTERVAL);
             LOG.warn("Waiting: {}", StorageAgent.NO_CLUSTER_DESCRIPTION);
@@ -72,8 +73,12 @@ final class ClusterInitializer {
             answers.findNewestTopology().ifPresent(store::adopt);
             if (store.get().getEpoch() == 0) {
                 checkNoClusterExists(answers);
+                if (answers.responsesByNode().values().stream().anyMatch(TopologyResponse::getHoldsUnfinishedRestore)) {
+                    throw createRefusal(
+                            "a `backup restore` has not ended; repeat it, or restart the storage nodes to discard it");
+                }
                 LOG.info("Creating a cluster with {} storage nodes and {} shards", seeds.size(), options.shardCount());
-                store.adopt(computeInitialTopology(answers));
+                store.adopt(computeInitialTopology(answers, options.shardCount()));
                 return true;
             }
         }
@@ -82,6 +87,43 @@ final class ClusterInitializer {
                     + " is not a member of it; see `cluster status` and `cluster add-node`");
         }
         return false;
+    }
+
+    /** See {@link StorageAgent#planRestoredCluster}. */
+    synchronized Topology planRestoredCluster(int shardCount) throws InterruptedException {
+        if (seeds.size() > 1) {
+            Thread.sleep(TopologyDiscovery.OFFER_TIMEOUT.minus(uptime.get()));
+        }
+        TopologyDiscovery.Answers answers = discovery.queryKnownNodes();
+        if (store.get().getEpoch() > 0 || answers.findNewestTopology().isPresent()) {
+            throw createRefusal("these nodes belong to one already; a restore needs nodes with empty data directories");
+        }
+        checkNoClusterExists(answers);
+        Topology initial = computeInitialTopology(answers, shardCount);
+        // Outside the initial epoch, a replica that lacks its restored data cannot found an empty group.
+        long epoch = Topologies.INITIAL_EPOCH + 1;
+        Topology.Builder topology = initial.toBuilder()
+                .setEpoch(epoch)
+                .setInstallationId(UUID.randomUUID().toString());
+        for (int group : Topologies.listGroups(initial)) {
+            Topologies.setPlacement(
+                    topology,
+                    group,
+                    Topologies.getPlacement(initial, group).toBuilder()
+                            .setChangedEpoch(epoch)
+                            .build());
+        }
+        return topology.build();
+    }
+
+    /** Two restores must not run at once, so only one node directs them. The refusal makes a client try its next node. */
+    void checkDirectsRestore() {
+        if (!seeds.getFirst().equals(self) && store.get().getEpoch() == 0) {
+            throw new UnavailableException(
+                    "send the request to " + options.initialNodes().getFirst().name()
+                            + ", the first of cluster.storage_nodes",
+                    false);
+        }
     }
 
     private boolean isSoleNodeWithReplicas(TopologyDiscovery.Answers answers) {
@@ -122,12 +164,11 @@ final class ClusterInitializer {
     }
 
     /** Concurrent requests to several nodes must compute the same topology, so each takes the oldest release's level. */
-    private Topology computeInitialTopology(TopologyDiscovery.Answers answers) {
+    private Topology computeInitialTopology(TopologyDiscovery.Answers answers, int shardCount) {
         int commonLevel = answers.responsesByNode().values().stream()
                 .mapToInt(TopologyResponse::getSupportedFeatureLevel)
                 .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
-        return InitialTopology.create(
-                options.describeInitialNodes(), options.shardCount(), FeatureLevel.fromNumber(commonLevel));
+        return InitialTopology.create(options.describeInitialNodes(), shardCount, FeatureLevel.fromNumber(commonLevel));
     }
 
     private static RefusedException createRefusal(String reason) {

@@ -131,6 +131,14 @@ final class GroupHost implements ShardReplicas {
         return shards.listWarnings();
     }
 
+    /** Deletes all replicas of a node on which none has started. */
+    void deleteStoppedGroups() throws IOException {
+        for (int shard : shards.list()) {
+            shards.delete(shard);
+        }
+        raft.deleteGroup(COORDINATOR_GROUP_ID);
+    }
+
     void stopCoordinator() {
         raft.stopGroup(COORDINATOR_GROUP_ID);
         findCoordinator().ifPresent(Coordinator::detach);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.ReplicaReport;
@@ -139,6 +140,13 @@ final class ReplicaReconciler {
             discardedGroups.add(group);
         }
         return isConflicting;
+    }
+
+    Map<Integer, RaftGroup<?, ?>> getLedGroups() {
+        return replicas.entrySet().stream()
+                .filter(entry -> entry.getValue().getGroup().isLeader())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().getGroup()));
     }
 
     /** Returns the number of shards that this node leads. The coordinator's group is not a shard. */

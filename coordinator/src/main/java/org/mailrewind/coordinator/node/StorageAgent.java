@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.ShardMethods;
@@ -38,6 +40,7 @@ import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
@@ -89,6 +92,7 @@ public final class StorageAgent implements AutoCloseable {
     private final ClusterInitializer initializer;
     private final CoordinatorClient coordinatorClient;
     private final GroupHost groupHost;
+    private final UnfinishedRestore unfinishedRestore;
     private final boolean startedWithReplicas;
     private final ReplicaReconciler reconciler;
     private final WriteDeferrals writeDeferrals;
@@ -120,7 +124,9 @@ public final class StorageAgent implements AutoCloseable {
         this.slowNodes = slowNodes;
         delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
         coordinatorThread = new ThreadScheduler("coordinator", clock);
+        unfinishedRestore = new UnfinishedRestore(options.directory());
         topologyStore = new TopologyStore(options.directory(), raft.getAddress(), topology -> {
+            unfinishedRestore.clearMarker();
             raft.setInstallationId(InstallationCheck.getEffectiveId(topology, raft.getAddress()));
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
@@ -143,6 +149,7 @@ public final class StorageAgent implements AutoCloseable {
                 shards,
                 raft,
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
+        unfinishedRestore.discardReplicas(groupHost);
         startedWithReplicas = !groupHost.list().isEmpty();
         reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
         writeDeferrals = new WriteDeferrals(options.directory(), shards::setWritesDeferred);
@@ -207,6 +214,32 @@ public final class StorageAgent implements AutoCloseable {
      */
     public boolean initializeCluster() throws InterruptedException {
         return initializer.initializeCluster();
+    }
+
+    /** Returns the topology that a restore will {@linkplain #adoptTopology adopt}. It refuses like {@link #initializeCluster}. */
+    public Topology planRestoredCluster(int shardCount) throws InterruptedException {
+        return initializer.planRestoredCluster(shardCount);
+    }
+
+    public void checkDirectsRestore() {
+        initializer.checkDirectsRestore();
+    }
+
+    /** Deletes the replicas of an earlier attempt. Those that follow are discarded if the node restarts without a topology. */
+    public void beginRestore() {
+        if (getTopology().getEpoch() > 0 || startedWithReplicas) {
+            throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, "this node belongs to a cluster");
+        }
+        try {
+            unfinishedRestore.beginAttempt(groupHost);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the groups that this node believes to lead, by their number. */
+    public Map<Integer, RaftGroup<?, ?>> getLedGroups() {
+        return reconciler.getLedGroups();
     }
 
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
@@ -474,7 +507,10 @@ public final class StorageAgent implements AutoCloseable {
         discovery.recordOffer(request);
         discovery.fetchOfferedTopology(request, topologyStore);
         discovery.answerLostOffer(request, raft.getAddress(), getTopology());
-        TopologyResponse.Builder response = discovery.describeConfiguration().setHoldsReplicas(startedWithReplicas);
+        TopologyResponse.Builder response = discovery
+                .describeConfiguration()
+                .setHoldsReplicas(startedWithReplicas)
+                .setHoldsUnfinishedRestore(unfinishedRestore.exists());
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {
             response.setTopology(topology);

@@ -38,9 +38,13 @@ final class TopologyStore {
     /** {@code listener} receives every newer topology, starting with the stored one. */
     TopologyStore(Path directory, NodeAddress self, Consumer<Topology> listener) throws IOException {
         DurableFiles.createDirectories(directory);
-        this.file = directory.resolve("topology.pb");
+        this.file = getFile(directory);
         this.self = self;
         this.listener = listener;
+    }
+
+    static Path getFile(Path directory) {
+        return directory.resolve("topology.pb");
     }
 
     /** Returns the topology, whose epoch is zero if there is none yet. */

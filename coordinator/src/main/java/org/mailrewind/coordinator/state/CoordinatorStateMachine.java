@@ -11,10 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StateDigest;
+import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.model.Sha256;
 import org.mailrewind.raft.HaltException;
@@ -49,6 +52,31 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
 
     public CoordinatorStateMachine(Listener listener) {
         this.listener = listener;
+    }
+
+    /** Returns a state machine for a restore, which has no coordinator. */
+    public static CoordinatorStateMachine createStopped() {
+        return new CoordinatorStateMachine(new Listener() {
+            @Override
+            public void onStateChange() {}
+
+            @Override
+            public void onLeaderStart() {}
+
+            @Override
+            public void onLeaderStop() {}
+        });
+    }
+
+    /** Replaces the nodes of a backup's source, and audits the restore. */
+    public void moveToCluster(Topology topology, Origin origin, String detail) {
+        Command audit = Command.newBuilder()
+                .setOrigin(origin)
+                .setRecordAction(
+                        AuditEntry.newBuilder().setAction("backup restore").setDetail(detail))
+                .build();
+        state = Commands.apply(state.toBuilder().setTopology(topology).build(), audit)
+                .state();
     }
 
     /** Returns the state after the last applied command. Any thread may call. */

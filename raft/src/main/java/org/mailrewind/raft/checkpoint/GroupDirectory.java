@@ -50,7 +50,7 @@ public final class GroupDirectory {
     }
 
     /** Returns a unique path that does not exist, for the state machine's view of a checkpoint that it verifies. */
-    Path createVerificationPath() throws IOException {
+    public Path createVerificationPath() throws IOException {
         Path parent = root.resolve(VERIFICATION_DIRECTORY);
         try {
             // Unlike createDirectories, it does not create the directory of a deleted group again.

@@ -294,6 +294,14 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
+    public void seedGroup(String groupId, List<NodeAddress> voters, StateMachine<?, ?> stateMachine, LogPosition entry)
+            throws IOException {
+        GroupDirectory directory = getDirectory(groupId);
+        directory.create();
+        new ReplicaStorage(stateMachine, log.openGroup(groupId), directory).seedReplica(voters, entry);
+    }
+
+    @Override
     public void deleteGroup(String groupId) throws IOException {
         GroupDirectory directory = getDirectory(groupId);
         stopGroup(groupId);

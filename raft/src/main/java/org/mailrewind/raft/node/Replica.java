@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.DiscardSafeguard;
 import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.HaltException;
@@ -20,6 +21,7 @@ import org.mailrewind.raft.concurrent.Workers;
 import org.mailrewind.raft.disk.DiskPressure;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.integrity.RecoveryAction;
+import org.mailrewind.raft.recovery.CommittedDataReader;
 import org.mailrewind.raft.replication.Leadership;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.rpc.NodeAddress;
@@ -218,6 +220,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     @Override
     public Optional<LogPosition> findBackupEntry() {
         return supervisor.findBackupEntry();
+    }
+
+    @Override
+    public CommittedData getCommittedData() {
+        return new CommittedDataReader(supervisor.getStorage());
     }
 
     @Override

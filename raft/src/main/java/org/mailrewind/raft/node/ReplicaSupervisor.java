@@ -114,6 +114,10 @@ final class ReplicaSupervisor<A, R> {
         return membership == null ? List.of() : membership.listReplicas();
     }
 
+    ReplicaStorage getStorage() {
+        return storage;
+    }
+
     boolean isStopped() {
         return stopped;
     }

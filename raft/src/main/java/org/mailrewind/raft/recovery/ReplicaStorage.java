@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ResourceErrors;
@@ -20,6 +21,7 @@ import org.mailrewind.raft.integrity.AppliedTermFile;
 import org.mailrewind.raft.integrity.CommitHistory;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.wal.DamagedLogException;
+import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.raft.wal.GroupLog;
 import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.rpc.NodeAddress;
@@ -318,13 +320,33 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
         return staging;
     }
 
+    /** See {@link org.mailrewind.raft.RaftNode#seedGroup}. */
+    public void seedReplica(List<NodeAddress> voters, LogPosition entry) throws IOException {
+        writeCheckpoint(directory.getCheckpointRoot(), entry, entry.index(), voters, Optional.empty());
+        DurableFiles.sync(directory.getCheckpointRoot());
+        log.reset(entry.index() + 1);
+        log.storeVote(entry.term(), "");
+    }
+
     /** Writes the state, which ends at {@code entry}. Files that {@code previous} shares are not read again. */
     void writeCheckpoint(Path checkpointRoot, LogPosition entry, NodeAddress soleVoter, Optional<Checkpoint> previous)
+            throws IOException {
+        writeCheckpoint(checkpointRoot, entry, stateMachine.getAppliedIndex(), List.of(soleVoter), previous);
+    }
+
+    private void writeCheckpoint(
+            Path checkpointRoot,
+            LogPosition entry,
+            long commandIndex,
+            List<NodeAddress> voters,
+            Optional<Checkpoint> previous)
             throws IOException {
         SnapshotMeta metadata = SnapshotMeta.newBuilder()
                 .setLastIncludedIndex(entry.index())
                 .setLastIncludedTerm(entry.term())
-                .addPeers(Membership.toPeerId(soleVoter).toString())
+                .addAllPeers(voters.stream()
+                        .map(voter -> Membership.toPeerId(voter).toString())
+                        .toList())
                 .build();
         Path staging = directory.clearStagingDirectory();
         stateMachine.writeCheckpoint(staging).join();
@@ -333,7 +355,7 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
             throw new IOException("cannot create a checkpoint in " + directory.getCheckpointRoot());
         }
 
-        Checkpoint.assemble(staging, writer, metadata, stateMachine.getAppliedIndex(), previous);
+        Checkpoint.assemble(staging, writer, metadata, commandIndex, previous);
         writer.saveMeta(metadata);
         writer.close();
     }

@@ -39,6 +39,9 @@ public record NodeConfiguration(
         @Setting("The outgoing mail of users' scripts. Give every node the same values.")
         RelaySettings relay,
 
+        @Setting("The cluster's continuous backup. Give every storage node the same values.")
+        BackupSettings backup,
+
         @Setting("The mail ports of a front-end.") List<ListenerSettings> listeners,
         @Setting("Protocol settings of a front-end.") MailSettings mail,
         @Setting("Logging, to standard error.") LogSettings log) {

@@ -1,0 +1,208 @@
+package org.mailrewind.admin.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.ApiException;
+import org.mailrewind.admin.http.Fields;
+import org.mailrewind.admin.http.Json;
+import org.mailrewind.admin.http.Request;
+import org.mailrewind.admin.http.Router;
+import org.mailrewind.backup.BackupService;
+import org.mailrewind.backup.Jobs;
+import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.TimeRange;
+import org.mailrewind.backup.catalog.Verification;
+import org.mailrewind.backup.restore.ClusterRestore;
+import org.mailrewind.backup.restore.ShardCopy;
+import org.mailrewind.backup.store.BackupException;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.model.Address;
+
+/** The backup's status, its verification and its restores. They work on a node that has no cluster. */
+public final class BackupRoutes {
+    private final Backend backend;
+    private final StorageAgent agent;
+    private final @Nullable BackupService service;
+    private final Jobs<ObjectNode> jobs = new Jobs<>();
+
+    /** {@code service} is null without {@code backup.url}. */
+    public BackupRoutes(Backend backend, StorageAgent agent, @Nullable BackupService service) {
+        this.backend = backend;
+        this.agent = agent;
+        this.service = service;
+    }
+
+    public void register(Router router) {
+        router.addQuery("/backup", this::getStatus);
+        router.addAction("POST", "/backup/verify", this::verifyBackup);
+        router.addAction("POST", "/backup/restore", this::restoreCluster);
+        router.addAction("POST", "/backup/copies", this::createCopy);
+        router.addAction("DELETE", "/backup/copies/{id}", request -> {
+            getService().deleteCopy(request.getPathParameter("id"));
+            return Json.createObject();
+        });
+        router.redirectReads("backup_copy", this::registerCopyRoutes);
+    }
+
+    private BackupService getService() {
+        if (service == null) {
+            throw new ApiException(ApiException.Code.CONFLICT, "this node has no backup.url");
+        }
+        return service;
+    }
+
+    private JsonNode getStatus(Request request) {
+        String from = request.findParameter("from").orElse(null);
+        long nowMs = backend.getTimeMs();
+        try {
+            ClusterBackup backup = getService().selectBackup(from);
+            boolean isOwn = backup.id().equals(agent.getTopology().getInstallationId());
+            List<TimeRange> ranges = isOwn && (backup.id().isEmpty() || !backup.hasDescriptor())
+                    ? List.of()
+                    : backup.listRestorableRanges();
+            ObjectNode status = Json.createObject()
+                    .put("id", backup.id())
+                    .put("time", Names.formatTime(nowMs))
+                    .put(
+                            "start",
+                            ranges.isEmpty()
+                                    ? null
+                                    : Names.formatTime(ranges.getFirst().startMs()))
+                    .put(
+                            "end",
+                            ranges.isEmpty()
+                                    ? null
+                                    : Names.formatTime(ranges.getLast().endMs()))
+                    .put(
+                            "lag_seconds",
+                            ranges.isEmpty() || !isOwn
+                                    ? null
+                                    : Double.valueOf(
+                                            Math.max(0, nowMs - ranges.getLast().endMs()) / 1000.0));
+            ArrayNode gaps = status.putArray("gaps");
+            for (int index = 1; index < ranges.size(); index++) {
+                gaps.addObject()
+                        .put("start", Names.formatTime(ranges.get(index - 1).endMs()))
+                        .put("end", Names.formatTime(ranges.get(index).startMs()));
+            }
+            return status;
+        } catch (BackupException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    private JsonNode verifyBackup(Request request) throws InterruptedException {
+        Fields fields = request.readFields("job", "from");
+        String from = fields.findText("from").orElse(null);
+        BackupService backups = getService();
+        return pollJob("verify", fields, progress -> {
+            ClusterBackup backup = backups.selectBackup(from);
+            Verification.Result result = Verification.verifyBackup(backup, doneBytes -> progress.update(doneBytes, 0));
+            ObjectNode json = Json.createObject()
+                    .put("id", backup.id())
+                    .put("objects", result.objectCount())
+                    .put("size_bytes", result.sizeBytes());
+            result.problems().forEach(json.putArray("problems")::add);
+            return json;
+        });
+    }
+
+    private JsonNode restoreCluster(Request request) throws InterruptedException {
+        Fields fields = request.readFields("job", "from", "at");
+        String from = fields.findText("from").orElse(null);
+        OptionalLong timeMs = findTimeMs(fields);
+        Origin origin = Origin.newBuilder()
+                .setActor(request.getActor())
+                .setClientAddress(request.clientAddress())
+                .setTimeMs(backend.getTimeMs())
+                .build();
+        BackupService backups = getService();
+        agent.checkDirectsRestore();
+        return pollJob("restore", fields, progress -> {
+            ClusterRestore.Result result = backups.restoreCluster(from, timeMs, origin, progress);
+            return Json.createObject()
+                    .put("from", result.sourceId())
+                    .put("time", Names.formatTime(result.timeMs()))
+                    .put(
+                            "storage_node_count",
+                            Topologies.listStorageNodes(result.topology()).size())
+                    .put("shard_count", result.topology().getShardsCount());
+        });
+    }
+
+    private JsonNode createCopy(Request request) throws InterruptedException {
+        Fields fields = request.readFields("job", "from", "at", "mailbox");
+        String from = fields.findText("from").orElse(null);
+        Address address = new Address(fields.getText("mailbox"));
+        OptionalLong timeMs = findTimeMs(fields);
+        BackupService backups = getService();
+        if (agent.getTopology().getEpoch() > 0) {
+            backend.submit(
+                    request,
+                    Backend.createAuditCommand("backup restore --mailbox", address.value())
+                            .setIdempotencyKey("backup copy " + fields.getText("job")));
+        }
+        // Each client deletes its copy, so none is shared.
+        return pollJob("copy " + fields.getText("job"), fields, progress -> {
+            String id = backups.createCopy(from, address, timeMs, progress);
+            ShardCopy copy = backups.findCopy(id).orElseThrow();
+            return Json.createObject()
+                    .put("id", id)
+                    .put("from", copy.getSourceId())
+                    .put("time", Names.formatTime(copy.getTimeMs()));
+        });
+    }
+
+    /** Serves the reads of an export from a copy. */
+    private void registerCopyRoutes(String id, Router router) {
+        ShardCopy copy = getService()
+                .findCopy(id)
+                .orElseThrow(() ->
+                        ApiException.notFound("this node has no copy " + id + " of the backup; run the command again"));
+        Backend copyBackend = new CopyBackend(backend, copy);
+        router.addQuery(
+                "/cluster",
+                _ -> Json.createObject()
+                        .put("installation_id", copy.getSourceId())
+                        .put("feature_level", copyBackend.getFeatureLevel().getNumber()));
+        new MailboxRoutes(copyBackend).register(router);
+        new MigrationRoutes(copyBackend).register(router);
+        new ScriptRoutes(copyBackend, false).register(router);
+    }
+
+    private OptionalLong findTimeMs(Fields fields) {
+        return fields.findText("at").stream()
+                .mapToLong(text -> Arguments.parseTimeMs("at", text, backend.getTimeMs()))
+                .findFirst();
+    }
+
+    private JsonNode pollJob(String kind, Fields fields, Jobs.Task<ObjectNode> task) throws InterruptedException {
+        String key =
+                List.of(kind, fields.findText("from"), fields.findText("at")).toString();
+        try {
+            Jobs.Status<ObjectNode> status = jobs.pollJob(key, fields.getText("job"), task);
+            ObjectNode result = status.result();
+            return result != null
+                    ? result.deepCopy().put("running", false)
+                    : Json.createObject()
+                            .put("running", true)
+                            .put("done_bytes", status.doneBytes())
+                            .put("total_bytes", status.totalBytes());
+        } catch (ExecutionException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    /** The outcome of a job is final, so the client must not retry on another node. */
+    private static ApiException translateFailure(Exception failure) {
+        return new ApiException(ApiException.Code.CONFLICT, BackupException.describeFailure(failure));
+    }
+}

@@ -1,0 +1,133 @@
+package org.mailrewind.backup;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.Progress;
+import org.mailrewind.backup.restore.ClusterRestore;
+import org.mailrewind.backup.restore.NodeRestore;
+import org.mailrewind.backup.restore.ShardCopy;
+import org.mailrewind.backup.store.BackupException;
+import org.mailrewind.backup.store.EncryptedStore;
+import org.mailrewind.backup.upload.UploadService;
+import org.mailrewind.coordinator.node.StorageAgent;
+import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.model.Address;
+import org.mailrewind.raft.RaftNode;
+import org.mailrewind.rpc.RpcServer;
+import org.mailrewind.shard.ShardHost;
+
+/** The backup of one storage node: its uploads, its part in a restore, and what operators ask of it. Thread-safe. */
+public final class BackupService implements AutoCloseable {
+    private static final Duration COPY_IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    /** {@code directory} takes temporary files, and is on the file system of the shards. */
+    public record Options(EncryptedStore store, Duration retention, Path directory) {}
+
+    private final Options options;
+    private final StorageAgent agent;
+    private final ShardHost shards;
+    private final UploadService uploads;
+    private final Lock restoreLock = new ReentrantLock();
+    private final Map<String, ShardCopy> copiesById = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("backup-copies").daemon().factory());
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public BackupService(
+            Options options,
+            StorageAgent agent,
+            RaftNode raft,
+            ShardHost shards,
+            RpcServer server,
+            MeterRegistry registry)
+            throws IOException {
+        this.options = options;
+        this.agent = agent;
+        this.shards = shards;
+        FileUtils.deleteDirectory(options.directory().toFile());
+        server.register(
+                NodeRestore.PREPARE,
+                new NodeRestore(options.store(), options.directory(), agent, raft, shards)::prepareReplicas);
+        uploads = new UploadService(options.store(), options.retention(), agent, raft, registry);
+        timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
+    }
+
+    /** See {@link UploadService#findWarning}. */
+    public Optional<String> findWarning() {
+        return uploads.findWarning();
+    }
+
+    /** Returns the backup {@code id}. The default is this cluster's own, or on a node without a cluster the store's only one. */
+    public ClusterBackup selectBackup(@Nullable String id) {
+        return id == null && agent.getTopology().getEpoch() > 0
+                ? new ClusterBackup(options.store(), agent.getTopology().getInstallationId())
+                : ClusterBackup.selectBackup(options.store(), id);
+    }
+
+    public ClusterRestore.Result restoreCluster(
+            @Nullable String id, OptionalLong timeMs, Origin origin, Progress progress) throws InterruptedException {
+        if (!restoreLock.tryLock()) {
+            throw new BackupException("a restore with other options is running; to end it, restart this node");
+        }
+        try {
+            return ClusterRestore.restoreCluster(selectBackup(id), timeMs, origin, agent, progress);
+        } finally {
+            restoreLock.unlock();
+        }
+    }
+
+    /** Returns the id of a new {@link ShardCopy}. */
+    public String createCopy(@Nullable String backupId, Address address, OptionalLong timeMs, Progress progress)
+            throws IOException {
+        String id = UUID.randomUUID().toString();
+        copiesById.put(
+                id,
+                ShardCopy.downloadShard(
+                        selectBackup(backupId),
+                        address,
+                        timeMs,
+                        options.directory().resolve(id),
+                        shards,
+                        progress));
+        return id;
+    }
+
+    public Optional<ShardCopy> findCopy(String id) {
+        return Optional.ofNullable(copiesById.get(id));
+    }
+
+    public void deleteCopy(String id) {
+        Optional.ofNullable(copiesById.remove(id)).ifPresent(ShardCopy::close);
+    }
+
+    private void deleteIdleCopies() {
+        copiesById.forEach((id, copy) -> {
+            if (copy.getIdleNanos() > COPY_IDLE_TIMEOUT.toNanos()) {
+                deleteCopy(id);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        uploads.close();
+        copiesById.keySet().forEach(this::deleteCopy);
+        options.store().close();
+    }
+}

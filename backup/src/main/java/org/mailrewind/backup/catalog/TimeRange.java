@@ -1,0 +1,42 @@
+package org.mailrewind.backup.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.mailrewind.backup.proto.Run;
+
+/** The instants from {@code startMs} to {@code endMs}, both included. */
+public record TimeRange(long startMs, long endMs) {
+    /** Returns the instants that {@code run} can restore, which needs a checkpoint and the log beyond it. */
+    public static Optional<TimeRange> findRestorable(Run run) {
+        return run.getCheckpointsList().stream()
+                .findFirst()
+                .map(checkpoint -> new TimeRange(checkpoint.getTimeMs(), run.getCompleteMs()))
+                .filter(range -> range.startMs <= range.endMs);
+    }
+
+    /** Returns the same instants as disjoint ranges, in order. */
+    static List<TimeRange> mergeRanges(Stream<TimeRange> ranges) {
+        List<TimeRange> merged = new ArrayList<>();
+        for (TimeRange range :
+                ranges.sorted(Comparator.comparingLong(TimeRange::startMs)).toList()) {
+            TimeRange last = merged.isEmpty() || merged.getLast().endMs < range.startMs ? range : merged.removeLast();
+            merged.add(new TimeRange(last.startMs, Math.max(last.endMs, range.endMs)));
+        }
+        return merged;
+    }
+
+    static List<TimeRange> intersectRanges(List<TimeRange> first, List<TimeRange> second) {
+        return mergeRanges(first.stream()
+                .flatMap(left -> second.stream()
+                        .map(right -> new TimeRange(
+                                Math.max(left.startMs, right.startMs), Math.min(left.endMs, right.endMs))))
+                .filter(range -> range.startMs <= range.endMs));
+    }
+
+    boolean contains(long timeMs) {
+        return startMs <= timeMs && timeMs <= endMs;
+    }
+}

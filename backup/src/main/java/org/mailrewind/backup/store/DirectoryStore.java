@@ -1,0 +1,95 @@
+package org.mailrewind.backup.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.mailrewind.raft.wal.DurableFiles;
+
+/** One file per object, in a directory that all storage nodes share. */
+public record DirectoryStore(Path root) implements ObjectStore {
+    /** Two leaders can write one object at once, so each uses its own temporary file. */
+    private static final String TEMPORARY_PREFIX = ".unfinished-";
+
+    @Override
+    public void putObject(String name, byte[] content) {
+        Path file = root.resolve(name);
+        Path temporary = file.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
+        try {
+            DurableFiles.createDirectories(file.resolveSibling(""));
+            try {
+                Files.write(temporary, content);
+                DurableFiles.sync(temporary);
+                Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporary);
+            }
+            DurableFiles.sync(file.resolveSibling(""));
+        } catch (IOException e) {
+            throw new BackupException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> findObject(String name) {
+        try {
+            return Optional.of(Files.readAllBytes(root.resolve(name)));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new BackupException("cannot read " + root.resolve(name) + ": " + e, e);
+        }
+    }
+
+    @Override
+    public void deleteObject(String name) {
+        try {
+            Files.deleteIfExists(root.resolve(name));
+        } catch (IOException e) {
+            throw new BackupException("cannot delete " + root.resolve(name) + ": " + e, e);
+        }
+    }
+
+    @Override
+    public Stream<String> listObjects(String directory, String startAfter) {
+        return listChildren(root.resolve(directory), _ -> true).filter(name -> name.compareTo(startAfter) > 0);
+    }
+
+    @Override
+    public Stream<String> listRootDirectories() {
+        return listChildren(root, Files::isDirectory);
+    }
+
+    private static Stream<String> listChildren(Path directory, Predicate<Path> isSelected) {
+        try (Stream<Path> children = Files.list(directory)) {
+            return children
+                    .filter(child -> !isTemporary(child) && isSelected.test(child))
+                    .map(child -> child.getFileName().toString())
+                    .sorted()
+                    .toList()
+                    .stream();
+        } catch (NoSuchFileException _) {
+            return Stream.empty();
+        } catch (IOException e) {
+            throw new BackupException("cannot list " + directory + ": " + e, e);
+        }
+    }
+
+    /** It also deletes a temporary file that a killed process has left, since no retention would. */
+    private static boolean isTemporary(Path file) {
+        boolean isTemporary = file.getFileName().toString().startsWith(TEMPORARY_PREFIX);
+        if (isTemporary
+                && file.toFile().lastModified()
+                        < System.currentTimeMillis() - Duration.ofDays(1).toMillis()) {
+            FileUtils.deleteQuietly(file.toFile());
+        }
+        return isTemporary;
+    }
+}

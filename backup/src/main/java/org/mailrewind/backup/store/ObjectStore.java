@@ -1,0 +1,24 @@
+package org.mailrewind.backup.store;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Objects under names with {@code /} as separator. Thread-safe. The methods block, and throw {@link BackupException}. */
+public interface ObjectStore extends AutoCloseable {
+    /** Creates or replaces an object, atomically and durably. */
+    void putObject(String name, byte[] content);
+
+    Optional<byte[]> findObject(String name);
+
+    /** Does nothing if the object is missing. */
+    void deleteObject(String name);
+
+    /** Returns the objects directly in {@code directory} that sort after {@code startAfter}, in order and without the directory. */
+    Stream<String> listObjects(String directory, String startAfter);
+
+    /** Returns the directories at the top level. */
+    Stream<String> listRootDirectories();
+
+    @Override
+    default void close() {}
+}

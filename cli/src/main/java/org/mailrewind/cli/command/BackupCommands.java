@@ -1,0 +1,174 @@
+package org.mailrewind.cli.command;
+
+import static org.mailrewind.cli.output.Text.escapeText;
+import static org.mailrewind.cli.output.Text.formatCount;
+import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatSection;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.cli.api.Json;
+import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.migration.MaildirExporter;
+import org.mailrewind.cli.output.ProgressBar;
+import org.mailrewind.coordinator.state.Commands;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "backup", description = "Check and restore the cluster's continuous backup.")
+final class BackupCommands extends BaseCommand {
+    private static final String FROM_DESCRIPTION =
+            "The id of a backup. Default: this cluster's own or, on empty nodes, the only one at backup.url.";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    @Command(name = "status", description = "Show the range of instants that can be restored, and its gaps.")
+    void showStatus(@Option(names = "--from", paramLabel = "ID", description = FROM_DESCRIPTION) @Nullable String from)
+            throws IOException, InterruptedException {
+        printResult(getClient().get(Resource.of("backup").with("from", from)), BackupCommands::formatStatus);
+    }
+
+    private static String formatStatus(JsonNode status) {
+        return formatFields(status, "id", "start", "end", "lag_seconds")
+                + (status.hasNonNull("end") ? "" : "\nNothing can be restored yet.")
+                + formatSection("Gaps", status.path("gaps"), "start", "end");
+    }
+
+    @Command(name = "create", description = "Wait until everything that has been acknowledged so far is in the backup.")
+    void waitForBackup(
+            @Option(
+                            names = "--max-wait",
+                            paramLabel = "DURATION",
+                            defaultValue = "10m",
+                            description = "Fail after this time. Default: 10m.")
+                    Duration maxWait)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + maxWait.toNanos();
+        ObjectNode status = getClient().get(Resource.of("backup"));
+        // The leaders' times can differ from this node's.
+        Instant requiredEnd = Instant.parse(status.path("time").asText()).plusMillis(Commands.MAX_CLOCK_SKEW_MS);
+        while (!status.hasNonNull("end")
+                || Instant.parse(status.path("end").asText()).isBefore(requiredEnd)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new IOException("the backup has not caught up within --max-wait; `cluster status` shows why");
+            }
+            Thread.sleep(POLL_INTERVAL);
+            status = getClient().get(Resource.of("backup"));
+        }
+        printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+    }
+
+    @Command(
+            name = "verify",
+            description =
+                    "Read the whole backup, and name each missing or damaged object. Exits with 1 if there is one.")
+    int verifyBackup(@Option(names = "--from", paramLabel = "ID", description = FROM_DESCRIPTION) @Nullable String from)
+            throws IOException, InterruptedException {
+        ObjectNode result =
+                runJob(Resource.of("backup", "verify"), Json.createObject().put("from", from));
+        printResult(
+                result,
+                _ -> formatFields(result, "id", "objects", "size_bytes")
+                        + (result.path("problems").isEmpty()
+                                ? "\nThe backup is intact."
+                                : result.path("problems")
+                                        .valueStream()
+                                        .map(problem -> "\n" + escapeText(problem.asText()))
+                                        .collect(Collectors.joining())));
+        return result.path("problems").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "restore",
+            description =
+                    "Create a cluster from the backup on empty nodes, in place of `cluster init`. Or write one mailbox to a Maildir.")
+    int restoreBackup(
+            @Option(
+                            names = "--at",
+                            paramLabel = "TIME",
+                            description = "An RFC 3339 time or a duration ago. Default: as late as possible.")
+                    @Nullable
+                    String time,
+            @Option(names = "--from", paramLabel = "ID", description = FROM_DESCRIPTION) @Nullable String from,
+            @Option(
+                            names = "--mailbox",
+                            paramLabel = "ADDRESS",
+                            description = "Export only this mailbox, and change nothing. Needs --maildir.")
+                    @Nullable
+                    String mailbox,
+            @Option(names = "--maildir", paramLabel = "DIRECTORY", description = "A new directory for --mailbox.")
+                    @Nullable
+                    Path maildir)
+            throws IOException, InterruptedException {
+        ObjectNode body = Json.createObject().put("from", from).put("at", time);
+        if (mailbox != null && maildir != null) {
+            return exportMailbox(body, mailbox, maildir);
+        }
+        if (mailbox != null || maildir != null) {
+            throw createUsageError("--mailbox and --maildir need each other");
+        }
+        ObjectNode result = runJob(Resource.of("backup", "restore"), body);
+        waitUntilHealthy();
+        printResult(
+                result,
+                "Restored " + result.path("from").asText() + " as of "
+                        + result.path("time").asText() + ", with "
+                        + formatCount(result.path("storage_node_count").asInt(), "storage node") + " and "
+                        + formatCount(result.path("shard_count").asInt(), "shard") + ".");
+        return ExitCode.OK;
+    }
+
+    private void waitUntilHealthy() throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (!getClient().getClusterStatus().path("healthy").asBoolean()) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new IOException("the backup is restored, but the cluster is not healthy; see `cluster status`");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private int exportMailbox(ObjectNode body, String mailbox, Path maildir) throws IOException, InterruptedException {
+        ObjectNode copy = runJob(Resource.of("backup", "copies"), body.put("mailbox", mailbox));
+        String id = copy.path("id").asText();
+        ObjectNode result;
+        try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            result = new MaildirExporter(getClient().withParameter("backup_copy", id), mailbox, progress)
+                    .exportMailbox(maildir);
+        } finally {
+            getClient().delete(Resource.of("backup", "copies", id));
+        }
+        result.set("time", copy.get("time"));
+        printResult(
+                result,
+                _ -> formatFields(result, "time", "folders", "exported", "existing", "scripts", "warnings")
+                        + formatSection("Not exported", result.path("failures"), "folder", "error"));
+        return result.path("failures").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** The node continues the job if this process ends, and the same command finds it again. */
+    private ObjectNode runJob(Resource resource, ObjectNode body) throws IOException, InterruptedException {
+        body.put("job", UUID.randomUUID().toString());
+        try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
+            while (true) {
+                ObjectNode status = getClient().post(resource, body);
+                if (!status.remove("running").asBoolean()) {
+                    return status;
+                }
+                long doneMib = status.path("done_bytes").asLong() >> 20;
+                progress.updateCount(
+                        "Reading MiB",
+                        doneMib,
+                        Math.max(doneMib, status.path("total_bytes").asLong() >> 20));
+            }
+        }
+    }
+}

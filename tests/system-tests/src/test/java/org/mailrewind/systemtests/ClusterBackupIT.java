@@ -1,0 +1,221 @@
+package org.mailrewind.systemtests;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import jakarta.mail.MessagingException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.mailrewind.bench.cluster.CommandResult;
+import org.mailrewind.security.SecretFiles;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.MailClient;
+import org.mailrewind.systemtests.fixture.S3Server;
+import org.mailrewind.systemtests.fixture.TestCluster;
+
+/** Destroys whole clusters, and restores them on other nodes. */
+@Execution(ExecutionMode.CONCURRENT)
+class ClusterBackupIT {
+    private static final String JUNK_FILTER = "require \"fileinto\"; fileinto \"Junk\";";
+
+    @TempDir
+    private Path directory;
+
+    private record Delivery(String address, String subject, Instant acknowledgedTime) {}
+
+    @Test
+    void clusterUnderLoadAndFaultsReturnsFromS3() throws Exception {
+        try (S3Server server = new S3Server(directory.resolve("s3"))) {
+            String settings = createSettings(server.formatSettings(), "key");
+            Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+            List<String> users;
+            String undo;
+            Instant backupTime;
+            try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                    TestCluster source = TestCluster.startWithSettings(settings, "--shards", "4", "--frontends", "1")) {
+                users = source.createMailboxes(12);
+                String point = source.setFilter(JUNK_FILTER);
+                source.deliver(users.getFirst(), "misfiled");
+                Future<?> load = executor.submit(() -> deliverUntilInterrupted(source, users, deliveries));
+                try {
+                    source.run("backup", "create");
+                    server.sendSignal("STOP");
+                    int deliveryCount = deliveries.size();
+                    source.killNode("storage2");
+                    undo = source.runUndo(point, "keep;").get("id").asText();
+                    TestCluster.waitUntil("mail flows without the store", () -> deliveries.size() > deliveryCount + 20);
+                    server.sendSignal("CONT");
+                    source.startNode("storage2");
+                    backupTime = Instant.parse(
+                            source.run("backup", "create").get("time").asText());
+                    assertThat(source.run("backup", "status").get("gaps")).isEmpty();
+                    assertThat(source.run("backup", "verify").get("problems")).isEmpty();
+                } finally {
+                    load.cancel(true);
+                }
+            }
+
+            try (TestCluster target = startEmptyCluster(settings, 1)) {
+                Instant restoredTime = Instant.parse(
+                        target.run("backup", "restore").get("time").asText());
+                assertThat(restoredTime).isAfterOrEqualTo(backupTime);
+                target.waitUntilServing();
+                for (String user : users) {
+                    assertThat(listSubjects(target, user, "INBOX"))
+                            .doesNotHaveDuplicates()
+                            .containsAll(deliveries.stream()
+                                    .filter(delivery -> delivery.address().equals(user)
+                                            && delivery.acknowledgedTime().isBefore(restoredTime))
+                                    .map(Delivery::subject)
+                                    .toList());
+                }
+                assertThat(listSubjects(target, users.getFirst(), "INBOX")).contains("misfiled");
+                target.run("undo", "run", "--to", "filter:1", "--revert-undo", undo, "--yes");
+                target.run("undo", "verify");
+                assertThat(listSubjects(target, users.getFirst(), "Junk")).contains("misfiled");
+            }
+        }
+    }
+
+    private static void deliverUntilInterrupted(TestCluster cluster, List<String> users, Queue<Delivery> deliveries) {
+        for (int index = 0; !Thread.currentThread().isInterrupted(); index++) {
+            String address = users.get(index % users.size());
+            try {
+                Thread.sleep(20);
+                cluster.deliver(address, "email " + index);
+                deliveries.add(new Delivery(address, "email " + index, Instant.now()));
+            } catch (MessagingException _) {
+                // Only acknowledged deliveries are expected later.
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    @Test
+    void directoryRestoresAnEarlierInstant() throws Exception {
+        Path store = directory.resolve("store");
+        String location = "  url: " + store.toUri() + "\n";
+        // Nothing listens on port 1, so forwards stay in the outbox.
+        String settings = createSettings(location, "key") + "relay:\n  address: 127.0.0.1:1\n";
+        byte[] attachment = new byte[5 << 20];
+        new Random(1).nextBytes(attachment);
+        String user;
+        String forwarder;
+        String largeEmail;
+        String time;
+        long uidValidity;
+        try (TestCluster source =
+                TestCluster.startWithSettings(settings, "--storage-nodes", "1", "--shards", "2", "--frontends", "1")) {
+            user = source.createMailbox();
+            forwarder = source.createMailbox();
+            source.run("sieve", "put", forwarder, source.writeFile("redirect \"other@example.org\";"), "--activate");
+            source.deliver(forwarder, "forwarded");
+            largeEmail = Emails.build(user, "before") + Base64.getMimeEncoder().encodeToString(attachment) + "\r\n";
+            source.deliverRaw(user, largeEmail);
+            source.run("backup", "create");
+            time = Instant.now().toString();
+            source.deliver(user, "after");
+            try (MailClient client = source.login(user)) {
+                uidValidity = client.openFolder("INBOX").getUIDValidity();
+                client.deleteMessage("INBOX", "before");
+            }
+            source.run("backup", "create");
+            assertThat(source.execute("backup", "restore").stderr()).contains("empty data directories");
+
+            Path maildir = directory.resolve("maildir");
+            source.run("backup", "restore", "--mailbox", user, "--maildir", maildir.toString(), "--at", time);
+            assertThat(listFiles(maildir.resolve("cur")))
+                    .singleElement()
+                    .satisfies(file -> assertThat(Files.readString(file).replace("\r", ""))
+                            .endsWith(largeEmail.replace("\r", "")));
+        }
+        for (Path file : listFiles(store)) {
+            assertThat(new String(Files.readAllBytes(file), ISO_8859_1)).doesNotContain(user);
+        }
+
+        try (TestCluster target = startEmptyCluster(createSettings(location, "wrong-key"), 1)) {
+            assertThat(target.execute("backup", "restore").stderr()).contains("wrong key");
+        }
+        try (TestCluster target = startEmptyCluster(settings, 3)) {
+            String sourceId = target.run("backup", "status").get("id").asText();
+            assertThat(target.execute("backup", "restore", "--at", "1d").stderr())
+                    .contains("does not cover");
+            checkMissingLogIsRefused(target, store);
+
+            target.run("backup", "restore", "--at", time);
+            target.waitUntilServing();
+            target.deliver(user, "new");
+            assertThat(listSubjects(target, user, "INBOX")).containsExactly("before", "new");
+            assertThat(listSubjects(target, forwarder, "INBOX")).containsExactly("forwarded");
+            assertThat(target.run("sieve", "list", forwarder).findValues("active"))
+                    .extracting(JsonNode::asBoolean)
+                    .containsExactly(true);
+            try (MailClient client = target.login(user)) {
+                assertThat(client.openFolder("INBOX").getUIDValidity()).isGreaterThan(uidValidity);
+            }
+            assertThat(target.run("backup", "create").get("id").asText()).isNotEqualTo(sourceId);
+            assertThat(target.run("backup", "verify", "--from", sourceId).get("problems"))
+                    .isEmpty();
+            target.restart();
+            assertThat(listSubjects(target, user, "INBOX")).containsExactly("before", "new");
+        }
+    }
+
+    private void checkMissingLogIsRefused(TestCluster target, Path store) throws IOException {
+        Path batch = listFiles(store).stream()
+                .filter(file -> file.toString().matches(".*/shard-./log/.*"))
+                .sorted()
+                .toList()
+                .getLast();
+        Path moved = Files.move(batch, directory.resolve("moved"));
+        CommandResult verification = target.execute("backup", "verify");
+        assertThat(verification.exitStatus()).isEqualTo(1);
+        assertThat(verification.stdout()).contains(store.relativize(batch) + " is missing");
+        assertThat(target.execute("backup", "restore").stderr()).contains("nothing was restored", "is missing");
+        assertThat(target.execute("cluster", "init").stderr()).contains("`backup restore` has not ended");
+        Files.move(moved, batch);
+    }
+
+    private String createSettings(String location, String keyName) throws IOException {
+        Path key = directory.resolve(keyName);
+        if (Files.notExists(key)) {
+            SecretFiles.createToken(key);
+        }
+        return "backup:\n" + location + "  key_file: " + key + "\n";
+    }
+
+    private static TestCluster startEmptyCluster(String settings, int nodeCount) {
+        return TestCluster.startWithSettings(
+                settings, "--storage-nodes", Integer.toString(nodeCount), "--frontends", "1", "--no-init");
+    }
+
+    private static List<String> listSubjects(TestCluster cluster, String user, String folder)
+            throws MessagingException {
+        try (MailClient client = cluster.login(user)) {
+            return client.listSubjects(folder);
+        }
+    }
+
+    private static List<Path> listFiles(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+}
