@@ -48,7 +48,7 @@ class ClusterBackupIT {
             String undo;
             Instant backupTime;
             try (ExecutorService executor = Executors.newSingleThreadExecutor();
-                    TestCluster source = TestCluster.startWithSettings(settings, "--shards", "4", "--frontends", "1")) {
+                    TestCluster source = startCluster(settings, "--shards", "4", "--frontends", "1")) {
                 users = source.createMailboxes(12);
                 String point = source.setFilter(JUNK_FILTER);
                 source.deliver(users.getFirst(), "misfiled");
@@ -111,9 +111,9 @@ class ClusterBackupIT {
     @Test
     void directoryRestoresAnEarlierInstant() throws Exception {
         Path store = directory.resolve("store");
-        String location = "  url: " + store.toUri() + "\n";
+        String location = "backup.url=" + store.toUri();
         // Nothing listens on port 1, so forwards stay in the outbox.
-        String settings = createSettings(location, "key") + "relay:\n  address: 127.0.0.1:1\n";
+        String settings = createSettings(location, "key") + " relay.address=127.0.0.1:1";
         byte[] attachment = new byte[5 << 20];
         new Random(1).nextBytes(attachment);
         String user;
@@ -121,8 +121,7 @@ class ClusterBackupIT {
         String largeEmail;
         String time;
         long uidValidity;
-        try (TestCluster source =
-                TestCluster.startWithSettings(settings, "--storage-nodes", "1", "--shards", "2", "--frontends", "1")) {
+        try (TestCluster source = startCluster(settings, "--storage-nodes", "1", "--shards", "2", "--frontends", "1")) {
             user = source.createMailbox();
             forwarder = source.createMailbox();
             source.run("sieve", "put", forwarder, source.writeFile("redirect \"other@example.org\";"), "--activate");
@@ -198,12 +197,17 @@ class ClusterBackupIT {
         if (Files.notExists(key)) {
             SecretFiles.createToken(key);
         }
-        return "backup:\n" + location + "  key_file: " + key + "\n";
+        return location + " backup.key_file=" + key;
+    }
+
+    private static TestCluster startCluster(String settings, String... options) {
+        return TestCluster.start(
+                Stream.concat(Stream.of(options), Stream.of(settings.split(" ")).map(setting -> "--set=" + setting))
+                        .toArray(String[]::new));
     }
 
     private static TestCluster startEmptyCluster(String settings, int nodeCount) {
-        return TestCluster.startWithSettings(
-                settings, "--storage-nodes", Integer.toString(nodeCount), "--frontends", "1", "--no-init");
+        return startCluster(settings, "--storage-nodes", Integer.toString(nodeCount), "--frontends", "1", "--no-init");
     }
 
     private static List<String> listSubjects(TestCluster cluster, String user, String folder)
