@@ -55,7 +55,7 @@ threads. A node pays the warm-up once for eight such shards. Cold disk and cold 
   coordination with RocksDB, and a commit's catch-up uses the same ring instead of a seek.
 - **One writer.** New verbs, merges and rebuilds all copy a range of positions through the reader that a replay uses.
 - **Fields are tagged, not stored in columns.** Each email whose verdict may change needs the whole script's fields, so
-  most blocks of most columns would be read anyway. Columns were not built.
+  most blocks of most columns would be read anyway. Columns were not built [until test results were stored](columnar-segments.md).
 - **Subscriptions** cost the only seek of a mailbox without folders of its own, 3.5% of the warm profile. The replay now
   follows only the names that the window touches. The tables are from before that change.
 
