@@ -162,6 +162,19 @@ public final class AdminClient {
         return addressesByShard;
     }
 
+    /** Waits for the end of the operation that {@code response} has started, and returns its id. */
+    public String awaitOperation(JsonNode response) {
+        if (response.has("code")) {
+            throw new ViolationException(Promise.SERVICE_RESUMES, "an operation was refused: " + response);
+        }
+        String id = response.required("operation_id").asText();
+        Waits.waitUntil("the end of " + id, () -> {
+            JsonNode operation = get("/operations/" + id + "?wait_ms=1000");
+            return !operation.required("running").asBoolean();
+        });
+        return id;
+    }
+
     /** Release 0.1.0 has level 1, and does not report it. */
     public int getFeatureLevel() {
         return get("/cluster").path("feature_level").asInt(1);

@@ -1,6 +1,5 @@
 package org.mailrewind.faulttests.workload;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +81,7 @@ public final class Incidents {
         permanentOperationIds.add(purgeTrash(purgedMailbox, Write.NEVER_CANCELLED));
         if (mailboxExists) {
             String address = mailboxes.deleted().address();
-            pendingOperationIds.add(awaitOperation(admin.delete("/mailboxes/" + address)));
+            pendingOperationIds.add(admin.awaitOperation(admin.delete("/mailboxes/" + address)));
             Attempt attempt = SmtpClient.send(
                     pickFrontend(), true, address, TestEmail.generate("undeliverable", EmailKind.STABLE, random));
             if (attempt.outcome() == Outcome.ACKNOWLEDGED) {
@@ -153,7 +152,7 @@ public final class Incidents {
     /** Returns the operation's id. */
     private String purgeTrash(MailboxHistory mailbox, int cancellingGeneration) {
         long startNanos = System.nanoTime();
-        String id = awaitOperation(
+        String id = admin.awaitOperation(
                 admin.post("/purges", Map.of("mailbox", mailbox.address(), "folder", "Trash", "older_than", "0s")));
         Interval interval = Interval.endNow(startNanos);
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
@@ -164,18 +163,6 @@ public final class Incidents {
                         .add(new Write(Write.Verb.PURGE, "", interval, outcome, id).cancelFrom(cancellingGeneration));
             }
         }
-        return id;
-    }
-
-    private String awaitOperation(JsonNode response) {
-        if (response.has("code")) {
-            throw new ViolationException(Promise.SERVICE_RESUMES, "an operation was refused: " + response);
-        }
-        String id = response.required("operation_id").asText();
-        Waits.waitUntil("the end of " + id, () -> {
-            JsonNode operation = admin.get("/operations/" + id + "?wait_ms=1000");
-            return !operation.required("running").asBoolean();
-        });
         return id;
     }
 

@@ -63,6 +63,7 @@ public final class Workload implements AutoCloseable {
     private static final Duration READER_PAUSE = Duration.ofMillis(250);
     private static final List<Duration> RESYNC_PAUSES = List.of(Duration.ofSeconds(1), Duration.ofSeconds(20));
     private static final Duration SETTINGS_PAUSE = Duration.ofMillis(400);
+    private static final Duration RESTORE_PAUSE = Duration.ofMillis(500);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final List<EmailKind> DELIVERY_KINDS =
             List.of(EmailKind.STABLE, EmailKind.STABLE, EmailKind.MISFILED, EmailKind.MISFILED, EmailKind.DISCARDED);
@@ -140,6 +141,13 @@ public final class Workload implements AutoCloseable {
         for (int index = 0; index < VISITOR_COUNT && partitionSize > 0; index++) {
             startVisitor(background.subList(index * partitionSize, (index + 1) * partitionSize));
         }
+        String restoredAddress = "restored-" + mailboxes.getBusiest().address();
+        admin.createMailboxes(List.of(restoredAddress));
+        startClient(random -> {
+            RestoreClient client = new RestoreClient(restoredAddress, admin, frontends, random);
+            repeatAction(RESTORE_PAUSE, random, client::performAction);
+            client.checkAllFolders();
+        });
     }
 
     /** Returns when every active mailbox has accepted a new email and every front-end has accepted one. */
