@@ -39,3 +39,17 @@ The roles were a chain, in which each included the last. A helpdesk may write, b
 an allow list in `AdminServer`, and a new route is refused by default. A first design omitted only `Purge` verbs; the user's
 earlier removal of another message of the same email would have brought a purged email back. An empty `role:` or `domains:` is refused, because
 its default grants more.
+
+## Figures
+
+One run on three storage nodes that shared eight cores with other work (machine load about 100), with a deleted folder of 50,000 emails
+of 74 bytes. They are wall times through the command line, which alone took 1.7 s there. A restore reads a body only if two emails share a Message-ID.
+
+| Step | Time |
+| --- | --- |
+| `DELETE` through IMAP | 2.2 s |
+| `mailbox deleted` | 3.3 s |
+| `mailbox restore` | 8.2 s |
+| The same again, which adds nothing | 2.9 s |
+| `mailbox restore`, with SIGKILL for the shard's leader once the first 500 messages were back | 10.5 s, with the same 50,000 `EMAILID`s in the same order |
+| Its cancellation, and the revert of that | 13.2 s and 11.0 s |

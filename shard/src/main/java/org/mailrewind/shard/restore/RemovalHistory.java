@@ -50,6 +50,7 @@ final class RemovalHistory {
 
     private final StoredMailbox mailbox;
     private final MemoryMeter memory;
+    private final long sinceMs;
     private final Map<String, FolderName> namesByValue = new HashMap<>();
     private final Map<String, Removal> deletionsByFolder = new TreeMap<>();
     private final Set<String> recreatedFolders = new HashSet<>();
@@ -58,7 +59,9 @@ final class RemovalHistory {
     private final NavigableSet<Long> undos = new TreeSet<>();
     private final Set<Long> cancelledOperations = new HashSet<>();
 
-    RemovalHistory(StoredMailbox mailbox, MemoryMeter memory) {
+    /** @param sinceMs earlier removals are omitted, which bounds the memory */
+    RemovalHistory(StoredMailbox mailbox, long sinceMs, MemoryMeter memory) {
+        this.sinceMs = sinceMs;
         this.mailbox = mailbox;
         this.memory = memory;
         try (HistoryCursor history =
@@ -91,7 +94,7 @@ final class RemovalHistory {
 
     private void visitRecord(HistoryRecord record) {
         Verb verb = record.getVerb();
-        if (Verbs.isRemoval(verb)) {
+        if (Verbs.isRemoval(verb) && record.getTimeMs() >= sinceMs) {
             visitRemoval(record);
         } else if (verb.hasAppend() && record.getOperationId() != 0) {
             memory.accept(4 * Long.BYTES);

@@ -54,7 +54,7 @@ final class RestoreSelection {
         mailbox = Refusals.requireMailbox(
                 shard.findMailbox(MailboxId.of(new Address(request.getAddress()))), request.getAddress());
         finder = new FamilyFinder(mailbox);
-        history = new RemovalHistory(mailbox, memory);
+        history = new RemovalHistory(mailbox, request.getSinceMs(), memory);
         deletedFolders = history.listDeletedFolders();
         deletedFolders
                 .entrySet()
@@ -129,7 +129,6 @@ final class RestoreSelection {
         return (request.getFolder().isEmpty()
                         || folder.equals(request.getFolder())
                         || FolderNames.isDescendant(folder, request.getFolder()))
-                && (!request.hasSinceMs() || removal.getTimeMs() >= request.getSinceMs())
                 && (!request.hasUntilMs() || removal.getTimeMs() <= request.getUntilMs())
                 && removal.getPosition() <= endPosition;
     }
