@@ -1,4 +1,5 @@
 package org.mailrewind.client;
+import org.mailrewind.rpc.RpcServer;
 
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -50,7 +51,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private static final long TICK_INTERVAL_MS = 25;
 
     private final long clientId = new SecureRandom().nextLong();
-    private final RpcClient rpc;
+    private final RpcClient directRpc;
+    private final RelayingRpcClient rpc;
     private final RenewalWitness renewalWitness;
     private final RenewalPublisher renewalPublisher;
     private final AdmissionControl admission = new AdmissionControl(System::nanoTime);
@@ -73,8 +75,9 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     public ShardClient(RpcClient rpc, RenewalWitness renewalWitness, MeterRegistry registry) {
         this.renewalWitness = renewalWitness;
         this.renewalPublisher = new RenewalPublisher(rpc, renewalWitness, System::nanoTime);
-        this.rpc = rpc;
-        this.watchSender = new WatchSender(rpc, System::nanoTime);
+        this.directRpc = rpc;
+        this.rpc = new RelayingRpcClient(rpc, node -> routes.forEach(route -> route.repeatCalls(node)));
+        this.watchSender = new WatchSender(this.rpc, System::nanoTime);
         this.readTimer = createTimer(registry, "read");
         this.writeTimer = createTimer(registry, "write");
         ticker.scheduleWithFixedDelay(this::tick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -93,11 +96,13 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
             if (shard < updated.size()) {
                 updated.get(shard).setReplicas(replicas);
             } else {
-                updated.add(new ShardRoute(shard, replicas, rpc, admission, System::nanoTime));
+                updated.add(new ShardRoute(shard, replicas, rpc, rpc::checkLink, admission, System::nanoTime));
             }
         }
         renewalWitness.setInstallationId(map.getInstallationId());
-        renewalPublisher.setNodes(listNodes(map));
+        List<NodeAddress> nodes = listNodes(map);
+        renewalPublisher.setNodes(nodes);
+        rpc.setNodes(nodes);
         mapEpoch = map.getEpoch();
         featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         routes = List.copyOf(updated);
@@ -143,6 +148,16 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
 
     public RenewalWitness getRenewalWitness() {
         return renewalWitness;
+    }
+
+    /** Lets other nodes send their requests to storage nodes through {@code server}. */
+    public void registerRelay(RpcServer server) {
+        Relay.registerMethod(server, directRpc, rpc::isStorageNode);
+    }
+
+    /** Returns the storage nodes that this node reaches only through another one. */
+    public List<NodeAddress> listRelayedNodes() {
+        return rpc.listRelayedTargets();
     }
 
     public boolean hasShardMap() {
@@ -243,6 +258,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private void tick() {
         routes.forEach(ShardRoute::tick);
         watchSender.tick();
+        rpc.tick();
         renewalPublisher.tick();
     }
 

@@ -1,4 +1,5 @@
 package org.mailrewind.client;
+import java.util.function.Consumer;
 
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -35,6 +36,7 @@ final class ShardRoute {
 
     private final int shard;
     private final RpcClient rpc;
+    private final Consumer<NodeAddress> linkChecker;
     private final AdmissionControl admission;
     private final LongSupplier nanoClock;
 
@@ -50,11 +52,13 @@ final class ShardRoute {
     /** The latest leader that a replica named; it may be missing from a stale shard map. */
     private @Nullable NodeAddress hintedLeader;
 
+    /** {@code linkChecker} gets each presumed leader that fails a call or is slow. */
     ShardRoute(
-            int shard, List<NodeAddress> replicas, RpcClient rpc, AdmissionControl admission, LongSupplier nanoClock) {
+            int shard, List<NodeAddress> replicas, RpcClient rpc, Consumer<NodeAddress> linkChecker, AdmissionControl admission, LongSupplier nanoClock) {
         this.shard = shard;
         this.replicas = replicas;
         this.rpc = rpc;
+        this.linkChecker = linkChecker;
         this.admission = admission;
         this.nanoClock = nanoClock;
         this.leader = replicas.getFirst();
@@ -144,6 +148,11 @@ final class ShardRoute {
         actions.forEach(Runnable::run);
     }
 
+    /** Makes the next tick send the calls again that await an answer from {@code node}. */
+    synchronized void repeatCalls(NodeAddress node) {
+        pendingCalls.stream().filter(call -> node.equals(call.target)).forEach(call -> call.target = null);
+    }
+
     private void planRetries(List<Runnable> actions) {
         NodeAddress node = leader;
         if (node == null) {
@@ -159,6 +168,10 @@ final class ShardRoute {
     }
 
     private void planProbes(List<Runnable> actions) {
+        NodeAddress suspect = leader != null ? leader : hintedLeader;
+        if (suspect != null) {
+            actions.add(() -> linkChecker.accept(suspect));
+        }
         List<NodeAddress> candidates = new ArrayList<>(replicas);
         if (hintedLeader != null) {
             candidates.add(hintedLeader);

@@ -29,7 +29,7 @@ class ShardRouteTest {
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
     private final AdmissionControl admission = new AdmissionControl(() -> nowNanos);
-    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, admission, () -> nowNanos);
+    private final ShardRoute route = new ShardRoute(0, List.of(FIRST, SECOND), rpc, _ -> {}, admission, () -> nowNanos);
 
     @Test
     void resendsTheSameRequestToTheNewLeaderWhileTheOldOneIsFrozen() {

@@ -72,6 +72,7 @@ final class StorageNode {
         RpcServer rpcServer = context.register(
                 transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
         ShardClient shardClient = context.createShardClient(transport);
+        shardClient.registerRelay(rpcServer);
         RaftNode raft = context.register(
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         ClusterClock clock =

@@ -48,6 +48,7 @@ final class ClusterDiagnosis {
         survey.listNodes().forEach(this::checkReplicas);
         survey.listNodes().forEach(this::checkDiskSpace);
         survey.listNodes().forEach(this::checkSlowness);
+        survey.listNodes().forEach(this::checkLinks);
         compareCoordinatorReplicas();
         checkPlacement();
         checkUpgrade();
@@ -219,6 +220,15 @@ final class ClusterDiagnosis {
                         problems.add(finding + "; free some space, purge mail or add a node");
                     }
                 });
+    }
+
+    private void checkLinks(Node node) {
+        survey.findReport(node).stream()
+                .flatMap(report -> report.getRelayedNodesList().stream())
+                .flatMap(address -> Topologies.findByAddress(topology, address).stream())
+                .forEach(target -> problems.add(node.getDescription().getName() + " cannot reach "
+                        + target.getDescription().getName()
+                        + ", so its requests go through another storage node; check the network between the two"));
     }
 
     private void checkSlowness(Node node) {

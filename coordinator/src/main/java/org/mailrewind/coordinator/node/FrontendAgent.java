@@ -109,6 +109,7 @@ public final class FrontendAgent implements AutoCloseable {
         NodeReport.Builder report = NodeReports.startReport(description, topology, slowNodes, thread.getTimeMs())
                 .setDiskShortage(spoolShortage)
                 .setClientLatency(summarizeLatency());
+        shardClient.listRelayedNodes().forEach(node -> report.addRelayedNodes(node.toString()));
         delayMeter.takeDelays().filter(_ -> !draining).ifPresent(report::setDelays);
         for (NodeAddress replica :
                 Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator()))) {

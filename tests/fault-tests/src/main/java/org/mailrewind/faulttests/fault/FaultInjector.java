@@ -132,6 +132,7 @@ public final class FaultInjector {
                         () -> Waits.sleep(duration.plusSeconds(2)));
             }
             case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, hold);
+            case CUT_FRONTEND_LINKS -> holdPartition(List.of(node), sandbox.getFrontends(), true, hold);
             case CLOCK_SKEW ->
                 skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
             case LARGE_CLOCK_SKEW -> skewClock(node, Duration.ofDays(30), duration);

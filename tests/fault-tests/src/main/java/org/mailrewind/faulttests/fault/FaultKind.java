@@ -73,7 +73,9 @@ public enum FaultKind {
     /** All storage nodes crash, the target's disk is lost, and the operator runs {@code cluster resume}. */
     LOST_DISK_WITH_RESUME(false),
     /** The same with {@code cluster force-recover}, which may raise each UIDVALIDITY but must lose no write. */
-    FORCED_RECOVERY(false);
+    FORCED_RECOVERY(false),
+    /** No front-end can reach the target, which the other storage nodes still reach. */
+    CUT_FRONTEND_LINKS(false);
 
     private final boolean applicableToFrontend;
 
