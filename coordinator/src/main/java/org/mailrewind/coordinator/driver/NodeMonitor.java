@@ -1,4 +1,5 @@
 package org.mailrewind.coordinator.driver;
+import org.mailrewind.coordinator.proto.NodeSilences;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,17 +41,20 @@ final class NodeMonitor {
     private final long rebuildDelayMs;
     private final long startedMs;
     private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+    private final SilenceTracker silenceTracker;
     private final SlowNodeDetector storageDetector = new SlowNodeDetector();
     private final SlowNodeDetector frontendDetector = new SlowNodeDetector();
     private Topology indexedTopology = Topology.getDefaultInstance();
     private Map<String, Node> nodesByKey = Map.of();
     private Topology lostTopology = Topology.getDefaultInstance();
+    private @Nullable NodeSilences silences;
     private boolean updateInFlight;
 
     NodeMonitor(Environment environment, Duration rebuildDelay) {
         this.environment = environment;
         this.rebuildDelayMs = Math.max(rebuildDelay.toMillis(), DOWN_TIMEOUT_MS);
         this.startedMs = environment.scheduler().getMonotonicMs();
+        this.silenceTracker = new SilenceTracker(startedMs);
     }
 
     void onHeartbeat(NodeReport report) {
@@ -63,6 +67,10 @@ final class NodeMonitor {
         Node node = indexNodes().get(getKey(report.getDescription()));
         if (node != null) {
             long nowMs = environment.scheduler().getMonotonicMs();
+            if (report.hasSilences()) {
+                silenceTracker.mergeSilences(node.getId(), report.getSilences());
+            }
+            silenceTracker.recordHeartbeat(node.getId(), nowMs);
             heartbeats.put(node.getId(), new Heartbeat(report, nowMs));
             getDetector(report.getDescription()).onReport(getKey(report.getDescription()), report, nowMs);
         }
@@ -82,8 +90,9 @@ final class NodeMonitor {
         }
     }
 
-    /** Adds the verdicts on slow nodes to the response to a heartbeat of {@code sender}. */
+    /** Adds the verdicts on slow and silent nodes to the response to a heartbeat of {@code sender}. */
     void addVerdicts(NodeDescription sender, HeartbeatResponse.Builder response) {
+        Optional.ofNullable(silences).ifPresent(response::setSilences);
         response.addAllSlowNodes(storageDetector.listSlowKeys());
         getDetector(sender).findSlowness(getKey(sender)).ifPresent(response::setSlowness);
     }
@@ -130,6 +139,7 @@ final class NodeMonitor {
         }
         storageDetector.releaseNodes(nowMs);
         frontendDetector.releaseNodes(nowMs);
+        silences = measureSilences(topology, nowMs);
         planRecovery(topology)
                 .or(() -> planPlacement(topology, nowMs))
                 .or(() -> planUpgrade(nowMs))
@@ -141,6 +151,17 @@ final class NodeMonitor {
                             .apply(command)
                             .whenComplete((_, _) -> environment.scheduler().execute(() -> updateInFlight = false));
                 });
+    }
+
+    private NodeSilences measureSilences(Topology topology, long nowMs) {
+        NodeSilences.Builder result = NodeSilences.newBuilder();
+        for (Node node : Topologies.listStorageNodes(topology)) {
+            long silentMs = silenceTracker.getSilentMs(node.getId(), nowMs);
+            if (silentMs >= DOWN_TIMEOUT_MS && !node.getDead()) {
+                result.putSilentMsByNodeId(node.getId(), silentMs);
+            }
+        }
+        return result.build();
     }
 
     /** The shards that serve keep their placement before any other takes that of a lost topology. */
@@ -197,7 +218,7 @@ final class NodeMonitor {
                 .retainAll(topology.getNodesList().stream().map(Node::getId).collect(Collectors.toSet()));
         for (Node node : Topologies.listStorageNodes(topology)) {
             Heartbeat heartbeat = heartbeats.get(node.getId());
-            long silentMs = nowMs - (heartbeat == null ? startedMs : heartbeat.receivedMs());
+            long silentMs = silenceTracker.getSilentMs(node.getId(), nowMs);
             if (heartbeat != null && silentMs < DOWN_TIMEOUT_MS) {
                 upNodes.add(node.getId());
                 if (!heartbeat.report().getDiskShortage().isEmpty()

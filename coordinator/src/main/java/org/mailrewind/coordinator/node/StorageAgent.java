@@ -1,4 +1,6 @@
 package org.mailrewind.coordinator.node;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.coordinator.proto.NodeSilences;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -100,6 +102,7 @@ public final class StorageAgent implements AutoCloseable {
     private final Map<String, FrontendHeartbeat> frontends = new ConcurrentHashMap<>();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
     private volatile long clockOffsetMs;
+    private @Nullable NodeSilences silences;
     private volatile boolean clocksSampled;
     /** The stored topology has one node, and may be a copy from before the cluster grew. */
     private volatile boolean awaitsOffer;
@@ -419,6 +422,7 @@ public final class StorageAgent implements AutoCloseable {
         listLiveFrontends()
                 .forEach(frontend ->
                         report.addConnectedFrontends(frontend.getDescription().getName()));
+        Optional.ofNullable(silences).ifPresent(report::setSilences);
         double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
         long readMs = readProbe.takeDelayMs();
         delayMeter
@@ -436,6 +440,7 @@ public final class StorageAgent implements AutoCloseable {
         }
         clockOffsetMs = computeClockOffsetMs(sentTimeMs, response.get().getClockMs(), clock.millis());
         slowNodes.adoptVerdicts(response.get());
+        silences = response.get().hasSilences() ? response.get().getSilences() : silences;
         Topology newer = Topologies.decode(response.get().getTopology());
         topologyStore.adopt(newer);
         if (isForeign()) {
