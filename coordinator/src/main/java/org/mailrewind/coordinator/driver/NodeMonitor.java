@@ -1,5 +1,6 @@
 package org.mailrewind.coordinator.driver;
 import org.mailrewind.coordinator.proto.NodeSilences;
+import org.mailrewind.coordinator.placement.LastReplicas;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -142,6 +143,7 @@ final class NodeMonitor {
         silences = measureSilences(topology, nowMs);
         planRecovery(topology)
                 .or(() -> planPlacement(topology, nowMs))
+                .or(() -> planLastReplicas(topology, nowMs))
                 .or(() -> planUpgrade(nowMs))
                 .or(() -> planFounding(topology, nowMs))
                 .ifPresent(command -> {
@@ -189,6 +191,13 @@ final class NodeMonitor {
                     update.getDeadNodesList());
             return Command.newBuilder().setUpdatePlacement(update);
         });
+    }
+
+    private Optional<Command.Builder> planLastReplicas(Topology topology, long nowMs) {
+        Map<Integer, NodeReport> reports = heartbeats.entrySet().stream()
+                .filter(entry -> nowMs - entry.getValue().receivedMs() < DOWN_TIMEOUT_MS)
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().report()));
+        return LastReplicas.planUpdate(topology, reports).map(Command.newBuilder()::setUpdatePlacement);
     }
 
     private Optional<Command.Builder> planFounding(Topology topology, long nowMs) {

@@ -46,6 +46,7 @@ final class ReplicaReconciler {
     private final Map<Integer, Long> conflictingTermsByGroup = new ConcurrentHashMap<>();
 
     private final Set<Integer> discardedGroups = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> undeletedGroups = ConcurrentHashMap.newKeySet();
     private volatile Confirmation confirmation = new Confirmation(0, 0, false);
     private long cleanedEpoch;
 
@@ -133,6 +134,11 @@ final class ReplicaReconciler {
         return Stream.concat(running, unplaced).toList();
     }
 
+    /** Returns the shards that have moved, and whose replicas here wait for their leader's consent to be deleted. */
+    List<Integer> listUndeletedShards() {
+        return undeletedGroups.stream().filter(group -> group != Topologies.COORDINATOR_GROUP).toList();
+    }
+
     /** Permits the deletion of a conflicting replica that has moved. Returns false if {@code group} has none here. */
     boolean discardUnplacedReplica(int group) {
         boolean isConflicting = conflictingTermsByGroup.containsKey(group);
@@ -183,6 +189,7 @@ final class ReplicaReconciler {
     }
 
     private void startReplica(Topology topology, int group) {
+        undeletedGroups.remove(group);
         forgetConflict(group);
         boolean initial = Topologies.getPlacement(topology, group).getChangedEpoch() == Topologies.INITIAL_EPOCH;
         List<NodeAddress> initialVoters = initial ? listRequired(topology, group) : List.of();
@@ -202,11 +209,13 @@ final class ReplicaReconciler {
             Set<Integer> obsoleteGroups = new TreeSet<>(storage.list());
             obsoleteGroups.addAll(replicas.keySet());
             hostedGroups.forEach(obsoleteGroups::remove);
+            undeletedGroups.addAll(obsoleteGroups);
             for (int group : obsoleteGroups) {
                 if (!isConfirmed(topology)) {
                     return false;
                 }
                 deleteUnlessConflicting(group);
+                undeletedGroups.remove(group);
             }
             return true;
         } catch (IOException e) {

@@ -466,6 +466,7 @@ public final class StorageAgent implements AutoCloseable {
                 .toList();
         return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
+                .addAllUndeletedShards(reconciler.listUndeletedShards())
                 .setDiskShortage(raft.findDiskShortage().orElse(""))
                 .setLacksDownloadSpace(raft.lacksDownloadSpace())
                 .setClockOffsetMs(clockOffsetMs);
