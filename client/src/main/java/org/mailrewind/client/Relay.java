@@ -64,7 +64,8 @@ final class Relay {
                     .findFirst()
                     .map(method -> callTarget(rpc, target, method, request))
                     .orElseGet(() -> CompletableFuture.completedFuture(describeFailure(new RpcException(
-                            Reason.UNREACHABLE, server.getAddress() + " relays no " + request.getMethod() + " to " + target))));
+                            Reason.UNREACHABLE,
+                            server.getAddress() + " relays no " + request.getMethod() + " to " + target))));
         });
     }
 
@@ -76,8 +77,11 @@ final class Relay {
                             method.withTrafficClass(TrafficClass.valueOf(request.getTrafficClass())),
                             method.requestParser().parseFrom(request.getRequest()),
                             Duration.ofMillis(request.getTimeoutMs()))
-                    .thenApply(response -> RelayResponse.newBuilder().setResponse(response.toByteString()).build())
-                    .exceptionally(failure -> describeFailure(RpcException.findIn(failure).orElseThrow()));
+                    .thenApply(response -> RelayResponse.newBuilder()
+                            .setResponse(response.toByteString())
+                            .build())
+                    .exceptionally(failure ->
+                            describeFailure(RpcException.findIn(failure).orElseThrow()));
         } catch (InvalidProtocolBufferException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -79,9 +79,12 @@ final class RelayingRpcClient implements RpcClient {
     void checkLink(NodeAddress target) {
         if (checkedTargets.add(target)) {
             pingDirectly(target)
-                    .thenCompose(hasAnswered -> hasAnswered ? CompletableFuture.completedFuture(Optional.<NodeAddress>empty()) : findRelay(target))
+                    .thenCompose(hasAnswered -> hasAnswered
+                            ? CompletableFuture.completedFuture(Optional.<NodeAddress>empty())
+                            : findRelay(target))
                     .thenAccept(relay -> setRelay(target, relay))
-                    .whenComplete((_, _) -> CompletableFuture.delayedExecutor(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .whenComplete((_, _) -> CompletableFuture.delayedExecutor(
+                                    CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
                             .execute(() -> checkedTargets.remove(target)));
         }
     }
@@ -100,7 +103,8 @@ final class RelayingRpcClient implements RpcClient {
     private CompletableFuture<Optional<NodeAddress>> findRelay(NodeAddress target) {
         List<NodeAddress> shuffled = new ArrayList<>(nodes);
         Collections.shuffle(shuffled);
-        List<CompletableFuture<Optional<NodeAddress>>> pings = Stream.concat(Stream.ofNullable(relaysByTarget.get(target)), shuffled.stream())
+        List<CompletableFuture<Optional<NodeAddress>>> pings = Stream.concat(
+                        Stream.ofNullable(relaysByTarget.get(target)), shuffled.stream())
                 .filter(node -> !node.equals(target) && !relaysByTarget.containsKey(node))
                 .distinct()
                 .limit(MAX_CANDIDATE_COUNT)
@@ -108,10 +112,12 @@ final class RelayingRpcClient implements RpcClient {
                         .handle((_, failure) -> failure == null ? Optional.of(node) : Optional.<NodeAddress>empty()))
                 .toList();
         return pingDirectly(target)
-                .thenCombine(CompletableFuture.allOf(pings.toArray(CompletableFuture[]::new)), (hasAnswered, _) -> pings.stream()
-                        .flatMap(ping -> ping.join().stream())
-                        .filter(_ -> !hasAnswered)
-                        .findFirst());
+                .thenCombine(
+                        CompletableFuture.allOf(pings.toArray(CompletableFuture[]::new)),
+                        (hasAnswered, _) -> pings.stream()
+                                .flatMap(ping -> ping.join().stream())
+                                .filter(_ -> !hasAnswered)
+                                .findFirst());
     }
 
     private void setRelay(NodeAddress target, Optional<NodeAddress> relay) {

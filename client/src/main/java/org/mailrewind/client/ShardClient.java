@@ -1,5 +1,4 @@
 package org.mailrewind.client;
-import org.mailrewind.rpc.RpcServer;
 
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +28,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.ReleasedSchema;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
 
 /** Routes requests to shard leaders by the latest shard map, and retries them across leader changes. */
 public final class ShardClient implements MailboxClient, ControlClient, AutoCloseable {

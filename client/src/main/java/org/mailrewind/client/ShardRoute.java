@@ -1,5 +1,4 @@
 package org.mailrewind.client;
-import java.util.function.Consumer;
 
 import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ConfirmLeader;
@@ -54,7 +54,12 @@ final class ShardRoute {
 
     /** {@code linkChecker} gets each presumed leader that fails a call or is slow. */
     ShardRoute(
-            int shard, List<NodeAddress> replicas, RpcClient rpc, Consumer<NodeAddress> linkChecker, AdmissionControl admission, LongSupplier nanoClock) {
+            int shard,
+            List<NodeAddress> replicas,
+            RpcClient rpc,
+            Consumer<NodeAddress> linkChecker,
+            AdmissionControl admission,
+            LongSupplier nanoClock) {
         this.shard = shard;
         this.replicas = replicas;
         this.rpc = rpc;

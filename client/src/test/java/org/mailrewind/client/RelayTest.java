@@ -1,5 +1,4 @@
 package org.mailrewind.client;
-import org.mailrewind.client.proto.ConfirmLeader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.mailrewind.client.proto.ConfirmLeader;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Failure;
@@ -33,7 +33,9 @@ class RelayTest {
     private static final List<NodeAddress> NODES = List.of(LEADER, FIRST_FOLLOWER, SECOND_FOLLOWER);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final ControlResponse REDIRECT = ControlResponse.newBuilder()
-            .setFailure(Failure.newBuilder().setCode(FailureCode.FAILURE_CODE_NOT_LEADER).setLeader(LEADER.toString()))
+            .setFailure(Failure.newBuilder()
+                    .setCode(FailureCode.FAILURE_CODE_NOT_LEADER)
+                    .setLeader(LEADER.toString()))
             .build();
 
     private final InMemoryNetwork network = new InMemoryNetwork();
@@ -57,7 +59,9 @@ class RelayTest {
         ShardClient client = new ShardClient(network.newClient(address), new SimpleMeterRegistry());
         client.updateShardMap(ShardMap.newBuilder()
                 .setEpoch(1)
-                .addShards(ShardPlacement.newBuilder().addAllReplicas(NODES.stream().map(NodeAddress::toString).toList()))
+                .addShards(ShardPlacement.newBuilder()
+                        .addAllReplicas(
+                                NODES.stream().map(NodeAddress::toString).toList()))
                 .build());
         clients.add(client);
         return client;
@@ -69,7 +73,11 @@ class RelayTest {
     }
 
     private CompletableFuture<ControlResponse> callLeader() {
-        return frontend.call(ControlRequest.newBuilder().setConfirmLeader(ConfirmLeader.getDefaultInstance()).build(), TIMEOUT);
+        return frontend.call(
+                ControlRequest.newBuilder()
+                        .setConfirmLeader(ConfirmLeader.getDefaultInstance())
+                        .build(),
+                TIMEOUT);
     }
 
     @Test

@@ -22,8 +22,8 @@ class WatchSenderTest {
 
     private final RecordingRpcClient rpc = new RecordingRpcClient();
     private long nowMs;
-    private final ShardRoute route =
-            new ShardRoute(0, List.of(FIRST, SECOND), rpc, _ -> {}, new AdmissionControl(() -> 0), () -> nowMs * 1_000_000);
+    private final ShardRoute route = new ShardRoute(
+            0, List.of(FIRST, SECOND), rpc, _ -> {}, new AdmissionControl(() -> 0), () -> nowMs * 1_000_000);
     private final WatchSender sender = new WatchSender(rpc, () -> nowMs * 1_000_000);
 
     @Test

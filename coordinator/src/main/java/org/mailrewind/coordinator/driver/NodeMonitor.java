@@ -1,6 +1,4 @@
 package org.mailrewind.coordinator.driver;
-import org.mailrewind.coordinator.proto.NodeSilences;
-import org.mailrewind.coordinator.placement.LastReplicas;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.placement.FoundedGroups;
+import org.mailrewind.coordinator.placement.LastReplicas;
 import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.PlacementPlanner;
 import org.mailrewind.coordinator.placement.PlacementPlanner.GroupCondition;
@@ -21,6 +20,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.NodeSilences;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
@@ -196,7 +196,8 @@ final class NodeMonitor {
     private Optional<Command.Builder> planLastReplicas(Topology topology, long nowMs) {
         Map<Integer, NodeReport> reports = heartbeats.entrySet().stream()
                 .filter(entry -> nowMs - entry.getValue().receivedMs() < DOWN_TIMEOUT_MS)
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().report()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().report()));
         return LastReplicas.planUpdate(topology, reports).map(Command.newBuilder()::setUpdatePlacement);
     }
 

@@ -31,7 +31,8 @@ final class SilenceTracker {
             hasEarlierSilences = true;
             earlierSilencesMs.putAll(silences.getSilentMsByNodeIdMap());
         }
-        earlierSilencesMs.replaceAll((id, silentMs) -> Math.min(silentMs, silences.getSilentMsByNodeIdOrDefault(id, 0)));
+        earlierSilencesMs.replaceAll(
+                (id, silentMs) -> Math.min(silentMs, silences.getSilentMsByNodeIdOrDefault(id, 0)));
     }
 
     void recordHeartbeat(int nodeId, long nowMs) {
@@ -40,6 +41,8 @@ final class SilenceTracker {
 
     long getSilentMs(int nodeId, long nowMs) {
         Long heartbeatMs = heartbeatTimesMs.get(nodeId);
-        return heartbeatMs != null ? nowMs - heartbeatMs : nowMs - startedMs + earlierSilencesMs.getOrDefault(nodeId, 0L);
+        return heartbeatMs != null
+                ? nowMs - heartbeatMs
+                : nowMs - startedMs + earlierSilencesMs.getOrDefault(nodeId, 0L);
     }
 }

@@ -136,7 +136,9 @@ final class ReplicaReconciler {
 
     /** Returns the shards that have moved, and whose replicas here wait for their leader's consent to be deleted. */
     List<Integer> listUndeletedShards() {
-        return undeletedGroups.stream().filter(group -> group != Topologies.COORDINATOR_GROUP).toList();
+        return undeletedGroups.stream()
+                .filter(group -> group != Topologies.COORDINATOR_GROUP)
+                .toList();
     }
 
     /** Permits the deletion of a conflicting replica that has moved. Returns false if {@code group} has none here. */

@@ -1,6 +1,4 @@
 package org.mailrewind.coordinator.node;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.coordinator.proto.NodeSilences;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.ShardClient;
@@ -33,6 +32,7 @@ import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
+import org.mailrewind.coordinator.proto.NodeSilences;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.StatusResponse;

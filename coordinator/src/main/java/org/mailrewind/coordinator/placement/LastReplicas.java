@@ -32,10 +32,14 @@ public final class LastReplicas {
         topology.getNodesList().stream().filter(Node::getDead).forEach(node -> update.addDeadNodes(node.getId()));
         reportsByNodeId.forEach((nodeId, report) -> {
             for (int shard : report.getUndeletedShardsList()) {
-                if (report.getEpoch() == topology.getEpoch() && shard < topology.getShardsCount() && !groupsWithData.contains(shard)) {
+                if (report.getEpoch() == topology.getEpoch()
+                        && shard < topology.getShardsCount()
+                        && !groupsWithData.contains(shard)) {
                     Placement placement = update.getPlacementsOrDefault(shard, topology.getShards(shard));
                     if (!Topologies.listHosts(placement).contains(nodeId)) {
-                        update.putPlacements(shard, placement.toBuilder().addDeparting(nodeId).build());
+                        update.putPlacements(
+                                shard,
+                                placement.toBuilder().addDeparting(nodeId).build());
                     }
                 }
             }

@@ -28,7 +28,9 @@ class SilenceTrackerTest {
     }
 
     private void receiveHeartbeat(int nodeId, Map<Integer, Long> silencesMs) {
-        tracker.mergeSilences(nodeId, NodeSilences.newBuilder().putAllSilentMsByNodeId(silencesMs).build());
+        tracker.mergeSilences(
+                nodeId,
+                NodeSilences.newBuilder().putAllSilentMsByNodeId(silencesMs).build());
         tracker.recordHeartbeat(nodeId, 2_000);
     }
 }
