@@ -700,7 +700,7 @@ components:
   parameters:
     Page: {name: page, in: query, schema: {type: string}, description: The previous response's `next_page`}
     ImportId: {name: operation_id, in: query, schema: {type: string, examples: [op3]}, description: "The import that the write belongs to, from `POST .../imports`. Without it, no undo can cancel the write."}
-    UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the latest undo. Report, inspect and verify pass over aborted ones."}
+    UndoId: {name: id, in: query, schema: {type: string, examples: [u7]}, description: "Default: the only open undo. With several open, `GET /undo` returns the oldest, and other requests get 409. With none open, the latest; report, inspect and verify pass over aborted ones."}
     Wait: {name: wait_ms, in: query, schema: {type: integer, maximum: 30000}, description: Delays the response while `running` is true}
   responses:
     Error:
@@ -978,6 +978,8 @@ components:
         shards_done: {type: integer}
         shards_total: {type: integer}
         blocked_shards: {type: array, items: {type: integer}, description: "Unreachable, or with only failed mailboxes left"}
+        waiting_for_undo: {type: [string, "null"], description: The undo whose commit of an overlapping scope must finish first on some shard}
+        open_undos: {type: array, items: {type: string}, description: "The ids of all open undos, oldest first. Absent from `GET /undos`."}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
         skipped_mailboxes: {type: array, items: {type: string}}
         oversized_mailboxes:

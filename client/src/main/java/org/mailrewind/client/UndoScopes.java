@@ -11,4 +11,13 @@ public final class UndoScopes {
                 || scope.getAddressesList().contains(address)
                 || scope.getDomainsList().contains(address.substring(address.indexOf('@') + 1));
     }
+
+    /** Returns whether an address can be in both scopes. */
+    public static boolean overlaps(UndoScope first, UndoScope second) {
+        return first.equals(UndoScope.getDefaultInstance())
+                || second.equals(UndoScope.getDefaultInstance())
+                || first.getDomainsList().stream().anyMatch(second.getDomainsList()::contains)
+                || first.getAddressesList().stream().anyMatch(address -> contains(second, address))
+                || second.getAddressesList().stream().anyMatch(address -> contains(first, address));
+    }
 }

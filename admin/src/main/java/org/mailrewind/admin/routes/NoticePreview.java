@@ -13,7 +13,6 @@ import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.NoticeCommands;
-import org.mailrewind.coordinator.state.States;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.WordingLayers;
@@ -34,7 +33,7 @@ final class NoticePreview {
 
     static JsonNode render(Backend backend, Request request) throws InterruptedException {
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_NOTICES));
-        Undo undo = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
+        Undo undo = state.getUndosList().stream().findFirst().orElse(Undo.getDefaultInstance());
         Optional<String> mailbox =
                 request.findParameter("mailbox").map(text -> MailboxRoutes.resolveAddress(backend, text));
         Optional<String> domain = request.findParameter("domain").map(Arguments::parseDomain);

@@ -13,6 +13,7 @@ import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UnchangedDelivery;
 import org.mailrewind.client.proto.UnchangedTotal;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.NoChangeReason;
 
 /** The part of an undo's report that accounts for the changed verdicts which cause no change. */
@@ -31,6 +32,10 @@ final class UnchangedVerdicts {
         ObjectNode result = Json.createObject().putNull("next_page");
         ArrayNode emails = result.putArray("unchanged");
         PageToken page = PageToken.readFrom(request);
+        while (page.shard() < backend.getShardCount()
+                && !UndoDirectives.includesShard(undo, page.shard(), backend.getShardCount())) {
+            page = new PageToken(page.shard() + 1, page.shardPage());
+        }
         if (page.shard() < backend.getShardCount()) {
             ControlResponse response = backend.callShard(
                     page.shard(),

@@ -186,7 +186,10 @@ final class UndoJson {
                 .put("changes", totals.getChanges())
                 .put("compensations", totals.getCompensations())
                 .put("shards_done", summary.getShardsDone())
-                .put("shards_total", topology.getShardsCount());
+                .put("shards_total", countShards(undo))
+                .put(
+                        "waiting_for_undo",
+                        summary.getAwaitedUndo() == 0 ? null : Names.formatUndo(summary.getAwaitedUndo()));
         json.set("blocked_shards", Json.toArray(currentStep.getBlockedShardsList()));
         json.set("failed_mailboxes", describeErrors(currentStep.getErrorsList()));
         json.set("nodes", Json.toArray(currentStep.getNodesList(), this::describeNode));
@@ -230,7 +233,7 @@ final class UndoJson {
     private ObjectNode describeVerification(Undo undo) {
         StepSummary verification = undo.getVerification();
         long differentCount = verification.getTotals().getMailboxesChanged();
-        boolean passed = differentCount == 0 && verification.getShardsDone() == topology.getShardsCount();
+        boolean passed = differentCount == 0 && verification.getShardsDone() == countShards(undo);
         return Json.createObject()
                 .put("state", undo.getStepPending() ? "running" : passed ? "passed" : "failed")
                 .put("mailboxes_done", verification.getMailboxesDone())
@@ -273,5 +276,9 @@ final class UndoJson {
                 .put("address", total.getAddress())
                 .put("changes", total.getChanges())
                 .put("compensations", total.getCompensations());
+    }
+
+    private int countShards(Undo undo) {
+        return UndoDirectives.listShards(undo, topology.getShardsCount()).length;
     }
 }

@@ -38,6 +38,8 @@ import org.mailrewind.coordinator.state.CommittedUndos;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.Operations;
 import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoConflicts;
+import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.DomainNames;
 
 /**
@@ -102,10 +104,17 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         Repair repair = parseRepair(fields, backend.getTimeMs());
         backend.checkFilterAvailable(request, repair.getFilterSource());
         checkTimesUsable(repair.getSince(), repair.getUntil());
-        UndoScope scope = States.findOpenUndo(backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)))
+        CoordinatorState state = queryUndo(getUndoId(request), 0);
+        UndoScope scope = States.findLatestUndo(state)
+                .filter(undo -> state.getOpenUndoIdsList().contains(undo.getId()))
                 .orElse(Undo.getDefaultInstance())
                 .getScope();
-        backend.checkPrecondition(request, () -> RepairScopes.checkOverlap(backend, repair, scope));
+        backend.checkPrecondition(request, () -> {
+            if (getUndoId(request) == 0) {
+                UndoConflicts.checkUnambiguous(state.getOpenUndoIdsList());
+            }
+            RepairScopes.checkOverlap(backend, repair, scope);
+        });
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
         NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
@@ -222,14 +231,18 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
 
     /** Refuses a point behind the retention horizon before an undo is opened for it. */
     private void checkRetained(Point point, UndoScope scope) throws InterruptedException {
-        List<CompletableFuture<ControlResponse>> calls =
-                backend.startCallOnEveryShard(ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT);
+        int[] shards = UndoDirectives.listShards(
+                Undo.newBuilder().setIsConcurrent(true).setScope(scope), backend.getShardCount());
+        List<CompletableFuture<ControlResponse>> calls = IntStream.of(shards)
+                .mapToObj(shard -> backend.startCall(
+                        shard, ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT))
+                .toList();
         List<Integer> refusingShards = IntStream.range(0, calls.size())
-                .filter(shard -> calls.get(shard)
+                .filter(index -> calls.get(index)
                         .handle((_, error) -> error instanceof RefusedException refusal
                                 && refusal.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)
                         .join())
-                .boxed()
+                .mapToObj(index -> shards[index])
                 .toList();
         // Only a shard knows whether it has a mailbox of a domain. If it has, it refuses the undo itself.
         boolean mayConcernAll = scope.getAddressesCount() == 0
@@ -334,7 +347,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private JsonNode describeUndo(long id, int waitMs) throws InterruptedException {
         CoordinatorState state = queryUndo(id, waitMs);
         UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
-        return States.findLatestUndo(state).map(json::describeStatus).orElseGet(json::describeAbsence);
+        return States.findLatestUndo(state)
+                .map(json::describeStatus)
+                .orElseGet(json::describeAbsence)
+                .set("open_undos", Json.toArray(state.getOpenUndoIdsList(), Names::formatUndo));
     }
 
     private Undo getReplayedUndo(Request request) throws InterruptedException {
@@ -371,6 +387,9 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
 
     private UndoMailboxView fetchMailboxView(Request request, Undo undo, boolean includeTimelines) {
         String address = MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox"));
+        if (!UndoDirectives.includesShard(undo, backend.findShard(address), backend.getShardCount())) {
+            throw ApiException.invalid(address + " is outside the scope of undo " + Names.formatUndo(undo.getId()));
+        }
         InspectUndo.Builder inspect = InspectUndo.newBuilder()
                 .setUndo(undo.getId())
                 .setAddress(address)
@@ -383,8 +402,11 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private Undo getUndo(Request request) throws InterruptedException {
         long id = getUndoId(request);
         if (id == 0) {
-            id = States.findLatestUnabortedUndo(backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)))
-                    .map(Undo::getId)
+            CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
+            UndoConflicts.checkUnambiguous(state.getOpenUndoIdsList());
+            id = state.getOpenUndoIdsList().stream()
+                    .findFirst()
+                    .or(() -> States.findLatestUnabortedUndo(state).map(Undo::getId))
                     .orElse(0L);
         }
         Undo undo = States.findLatestUndo(queryUndo(id, 0))
@@ -406,7 +428,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         return state;
     }
 
-    /** Returns zero for the latest undo. */
+    /** Returns zero if the request has no id. */
     private static long getUndoId(Request request) {
         return request.findParameter("id").map(UndoRoutes::parseUndoId).orElse(0L);
     }

@@ -23,9 +23,10 @@ import picocli.CommandLine.Option;
 @Command(name = "undo", description = "Rewind the store, repair the fault and replay what happened since.")
 final class UndoCommands extends BaseCommand {
     private static final int POLL_WAIT_MS = 250;
-    private static final String ID_DESCRIPTION = "An undo from `undo list`. Default: the latest.";
+    private static final String ID_DESCRIPTION =
+            "An undo from `undo list`. Default: the only open one, or the latest if none is open.";
     private static final String UNABORTED_ID_DESCRIPTION =
-            "An undo from `undo list`. Default: the latest that was not aborted.";
+            "An undo from `undo list`. Default: the only open one, or the latest committed one if none is open.";
     private static final String SKIP_DESCRIPTION = "Leave this failed mailbox on its old timeline. Repeatable.";
 
     static final class RewindOptions {
@@ -214,9 +215,12 @@ final class UndoCommands extends BaseCommand {
     }
 
     @Command(name = "repair", description = "Set or replace the repair. A replayed undo returns to rewound.")
-    int setRepair(@Mixin RepairOptions repair) throws IOException, InterruptedException {
+    int setRepair(
+            @Mixin RepairOptions repair,
+            @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            throws IOException, InterruptedException {
         ObjectNode body = repair.toJson();
-        JsonNode undo = watchUndo(getClient().post(Resource.of("undo", "repair"), body), false);
+        JsonNode undo = watchUndo(getClient().post(Resource.of("undo", "repair").with("id", id), body), false);
         printResult(undo, UndoText::formatStatus);
         if (!undo.hasNonNull("error")) {
             return ExitCode.OK;
@@ -228,9 +232,10 @@ final class UndoCommands extends BaseCommand {
     @Command(name = "replay", description = "Build the new timeline. Clients see no change.")
     int replayVerbs(
             @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
-                    List<String> skipped)
+                    List<String> skipped,
+            @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("replay", createPhaseBody(skipped)), "replayed", "committing", "committed");
+        return printOutcome(runPhase("replay", id, createPhaseBody(skipped)), "replayed", "committing", "committed");
     }
 
     @Command(name = "report", description = "Show what the cutover will change, or changed.")
@@ -298,14 +303,21 @@ final class UndoCommands extends BaseCommand {
                             description =
                                     "Commit only this repair revision, as `undo report` shows it. Without it, a terminal shows the report and asks. Required unless you set the repair from this machine and, if it replaced another, in this login session.")
                     @Nullable
-                    Long revision)
+                    Long revision,
+            @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
         ObjectNode body = createPhaseBody(skipped).put("repair_revision", revision);
+        String targetId = id;
         // Operators who share a token and a machine look alike to the cluster, so each confirms what is committed.
         if (revision == null
                 && Prompts.isInteractive()
-                && getClient().get(Resource.of("undo")).path("state").asText().equals("replayed")) {
-            JsonNode report = getClient().get(Resource.of("undo", "report"));
+                && getClient()
+                        .get(Resource.of("undo").with("id", id))
+                        .path("state")
+                        .asText()
+                        .equals("replayed")) {
+            JsonNode report = getClient().get(Resource.of("undo", "report").with("id", id));
+            targetId = report.path("undo_id").asText();
             if (!confirmCommit(report)) {
                 throw new IOException("nothing was committed, and the undo is still open");
             }
@@ -315,7 +327,7 @@ final class UndoCommands extends BaseCommand {
                 addReviewedFilterVersion(body, report);
             }
         }
-        return printOutcome(runPhase("commit", body), "committed");
+        return printOutcome(runPhase("commit", targetId, body), "committed");
     }
 
     /** A filter change alters the outcome that {@code report} shows, but not the repair revision. */
@@ -335,18 +347,25 @@ final class UndoCommands extends BaseCommand {
     }
 
     @Command(name = "abort", description = "Discard an undo whose commit has not started.")
-    int abortUndo() throws IOException, InterruptedException {
-        return printOutcome(runPhase("abort", Json.createObject()), "aborted");
+    int abortUndo(@Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            throws IOException, InterruptedException {
+        return printOutcome(runPhase("abort", id, Json.createObject()), "aborted");
     }
 
     @Command(name = "pause", description = "Stop the replay or the cutover between two mailboxes.")
-    void pauseUndo() throws IOException, InterruptedException {
-        printResult(getClient().post(Resource.of("undo", "pause"), Json.createObject()), UndoText::formatStatus);
+    void pauseUndo(@Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            throws IOException, InterruptedException {
+        printResult(
+                getClient().post(Resource.of("undo", "pause").with("id", id), Json.createObject()),
+                UndoText::formatStatus);
     }
 
     @Command(name = "resume", description = "Continue a paused undo.")
-    void resumeUndo() throws IOException, InterruptedException {
-        printResult(getClient().post(Resource.of("undo", "resume"), Json.createObject()), UndoText::formatStatus);
+    void resumeUndo(@Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
+            throws IOException, InterruptedException {
+        printResult(
+                getClient().post(Resource.of("undo", "resume").with("id", id), Json.createObject()),
+                UndoText::formatStatus);
     }
 
     @Command(name = "verify", description = "Replay a committed undo again, and fail if any mailbox differs.")
@@ -380,6 +399,10 @@ final class UndoCommands extends BaseCommand {
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
         JsonNode undo = getClient().get(Resource.of("undo").with("id", id));
+        if (id == null && undo.path("open_undos").size() > 1) {
+            throw new IOException(
+                    "several undos are open (" + formatValue(undo.path("open_undos")) + "); select one with `--id`");
+        }
         printResult(wait ? watchUndo(undo, false) : undo, UndoText::formatStatus);
     }
 
@@ -408,8 +431,9 @@ final class UndoCommands extends BaseCommand {
         return body;
     }
 
-    private JsonNode runPhase(String action, ObjectNode body) throws IOException, InterruptedException {
-        return watchUndo(getClient().post(Resource.of("undo", action), body), true);
+    private JsonNode runPhase(String action, @Nullable String id, ObjectNode body)
+            throws IOException, InterruptedException {
+        return watchUndo(getClient().post(Resource.of("undo", action).with("id", id), body), true);
     }
 
     /** Polls {@code initial}'s undo until no phase runs. With {@code throughPause}, a paused phase counts as running. */

@@ -52,6 +52,7 @@ final class UndoText {
                         "compensations",
                         "activated_filter_version",
                         "blocked_shards",
+                        "waiting_for_undo",
                         "skipped_mailboxes",
                         "verification",
                         "error")
@@ -82,6 +83,10 @@ final class UndoText {
         }
         if (undo.hasNonNull("seconds_left")) {
             detail += ", " + formatSeconds(undo.path("seconds_left").asDouble()) + " left";
+        }
+        if (undo.hasNonNull("waiting_for_undo")) {
+            detail += ", waiting for the commit of "
+                    + undo.path("waiting_for_undo").asText();
         }
         if (!undo.path("blocked_shards").isEmpty()) {
             detail += ", waiting for " + formatCount(undo.path("blocked_shards").size(), "shard");

@@ -19,6 +19,7 @@ import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.LostOperations;
 import org.mailrewind.coordinator.state.LostUndos;
 import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoDirectives;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +62,11 @@ final class CatchUpTask implements ShardTask {
         if (steps != null && !steps.isEmpty()) {
             return ControlRequest.newBuilder()
                     .setIsCatchUp(true)
-                    .setDirectUndo(steps.getFirst().directive().toBuilder().setWaitMs(WAIT_MS));
+                    .setDirectUndo(UndoDirectives.restrictToShard(
+                                    steps.getFirst().directive(),
+                                    shard,
+                                    environment.state().get())
+                            .setWaitMs(WAIT_MS));
         }
         CoordinatorState state = environment.state().get();
         CatchUp.Builder request = CatchUp.newBuilder()
@@ -98,7 +103,7 @@ final class CatchUpTask implements ShardTask {
         if (!status.getAwaitsUndos()) {
             return Next.NOTHING;
         }
-        steps = new ArrayDeque<>(LostDirectives.listSteps(environment.state().get(), status.getUndoSequence()));
+        steps = new ArrayDeque<>(LostDirectives.listSteps(environment.state().get(), lastStatus));
         return Next.CONTINUE;
     }
 

@@ -115,13 +115,14 @@ final class Leadership {
         return delay.thenCompose(_ -> logOperatorCommand(command));
     }
 
-    /** Returns the number of shards that the current undo waits for, as {@code undo status} lists them. */
+    /** Returns the number of shards that an undo waits for at most, as {@code undo status} lists them. */
     int countBlockedShards() {
-        return States.findCurrentUndo(environment.state().get())
+        return environment.state().get().getUndosList().stream()
                 .map(tasks::addProgress)
-                .map(undo -> undo.getFinishedMs() == 0
+                .mapToInt(undo -> undo.getFinishedMs() == 0
                         ? undo.getSummary().getBlockedShardsCount()
                         : undo.getStepPending() ? undo.getVerification().getBlockedShardsCount() : 0)
+                .max()
                 .orElse(0);
     }
 
@@ -171,9 +172,7 @@ final class Leadership {
                             state,
                             tasks.getLastUndoProgressMs(),
                             environment.scheduler().getTimeMs()))
-                    .setUndoRunning(States.findPendingUndo(state)
-                            .filter(UndoDirectives::isRunning)
-                            .isPresent());
+                    .setUndoRunning(States.listPendingUndos(state).stream().anyMatch(UndoDirectives::isRunning));
         }
         if (state.getTopology().getEpoch() > report.getEpoch()) {
             response.setTopology(encodeTopology(state.getTopology()));

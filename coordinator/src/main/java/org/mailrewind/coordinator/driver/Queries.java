@@ -36,18 +36,21 @@ final class Queries {
             case SUBJECT_OPERATIONS ->
                 result.addAllOperations(listing ? state.getOperationsList() : toList(States.findOperation(state, id)));
             case SUBJECT_UNDOS ->
-                result.addAllUndos(
-                        listing
-                                ? state.getUndosList().stream()
-                                        .map(Queries::abridge)
-                                        .toList()
-                                : toList((id == 0 ? States.findCurrentUndo(state) : States.findUndo(state, id))
-                                        .map(undo -> RepairFilters.addForecast(state, undo))));
+                result.addAllOpenUndoIds(States.listOpenUndos(state).stream()
+                                .map(Undo::getId)
+                                .toList())
+                        .addAllUndos(
+                                listing
+                                        ? state.getUndosList().stream()
+                                                .map(Queries::abridge)
+                                                .toList()
+                                        : toList((id == 0 ? States.findCurrentUndo(state) : States.findUndo(state, id))
+                                                .map(undo -> RepairFilters.addForecast(state, undo))));
             case SUBJECT_AUDIT -> result.addAllAuditEntries(state.getAuditEntriesList());
             case SUBJECT_TOPOLOGY -> result.setTopology(state.getTopology());
             case SUBJECT_NOTICES ->
                 result.setNoticeSettings(state.getNoticeSettings())
-                        .addAllUndos(toList(NoticeCommands.findRevisableUndo(state)));
+                        .addAllUndos(NoticeCommands.listRevisableUndos(state));
             case UNRECOGNIZED -> result;
         };
     }

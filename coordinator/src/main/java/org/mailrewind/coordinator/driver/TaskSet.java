@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Operation;
@@ -31,7 +30,7 @@ final class TaskSet {
 
     private final Environment environment;
     private final Map<Key, TaskRunner> runners = new HashMap<>();
-    private @Nullable UndoTask latestUndoTask;
+    private final Map<Long, UndoTask> undoTasksById = new HashMap<>();
 
     TaskSet(Environment environment) {
         this.environment = environment;
@@ -43,9 +42,12 @@ final class TaskSet {
             return;
         }
         Set<Key> requiredKeys = new HashSet<>();
-        States.findPendingUndo(state)
-                .ifPresent(undo ->
-                        require(requiredKeys, new Key.OfDirective(undo.getSequence()), () -> createUndoTask(undo)));
+        Set<Long> pendingUndoIds = new HashSet<>();
+        for (Undo undo : States.listPendingUndos(state)) {
+            pendingUndoIds.add(undo.getId());
+            require(requiredKeys, new Key.OfDirective(undo.getSequence()), () -> createUndoTask(undo));
+        }
+        undoTasksById.keySet().retainAll(pendingUndoIds);
         if (state.getFiltersCount() > 0 && state.getFiltersList().getLast().getCompletedMs() == 0) {
             FilterScript script = States.getActiveFilter(state);
             require(requiredKeys, new Key.OfFilter(script.getVersion()), () -> new FilterTask(script, environment));
@@ -69,12 +71,16 @@ final class TaskSet {
 
     /** Returns {@code undo} with the running sums of its present step. */
     Undo addProgress(Undo undo) {
-        return latestUndoTask == null ? undo : latestUndoTask.addProgress(undo);
+        UndoTask task = undoTasksById.get(undo.getId());
+        return task == null ? undo : task.addProgress(undo);
     }
 
-    /** Returns zero if no shard has advanced the latest undo step during this leadership. */
+    /** Returns zero if no shard has advanced a pending undo step during this leadership. */
     long getLastUndoProgressMs() {
-        return latestUndoTask == null ? 0 : latestUndoTask.getLastProgressMs();
+        return undoTasksById.values().stream()
+                .mapToLong(UndoTask::getLastProgressMs)
+                .max()
+                .orElse(0);
     }
 
     void cancelAll() {
@@ -83,10 +89,10 @@ final class TaskSet {
 
     private UndoTask createUndoTask(Undo undo) {
         UndoTask task = new UndoTask(undo, environment);
-        if (latestUndoTask != null) {
-            task.inheritProgress(latestUndoTask);
+        UndoTask previous = undoTasksById.put(undo.getId(), task);
+        if (previous != null) {
+            task.inheritProgress(previous);
         }
-        latestUndoTask = task;
         return task;
     }
 

@@ -91,18 +91,17 @@ final class UndoTask implements ShardTask {
 
     @Override
     public int[] listShards() {
-        return environment.listShards();
+        return UndoDirectives.listShards(undo, progressByShard.length);
     }
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
         shardsAwaitingPoints.set(shard, replayingShards.get(shard) && hasPendingPoints());
-        return replayingShards.get(shard)
-                ? ControlRequest.newBuilder()
-                        .setDirectUndo(
-                                LostDirectives.createReplay(environment.state().get(), undo).toBuilder()
-                                        .setWaitMs(directive.getWaitMs()))
-                : ControlRequest.newBuilder().setDirectUndo(directive);
+        CoordinatorState state = environment.state().get();
+        UndoDirective next = replayingShards.get(shard) ? LostDirectives.createReplay(state, undo) : directive;
+        return ControlRequest.newBuilder()
+                .setDirectUndo(
+                        UndoDirectives.restrictToShard(next, shard, state).setWaitMs(directive.getWaitMs()));
     }
 
     @Override
@@ -113,6 +112,9 @@ final class UndoTask implements ShardTask {
             return Next.POLL;
         }
         if (progress.getSequence() != directive.getSequence()) {
+            progressByShard[shard] = progressByShard[shard].toBuilder()
+                    .setAwaitedUndo(progress.getAwaitedUndo())
+                    .build();
             return Next.POLL;
         }
         // A shard reports its dormant mailboxes only while its step runs.
@@ -203,7 +205,8 @@ final class UndoTask implements ShardTask {
     private List<String> listUnmatchedClients(StepSummary summary) {
         if (directive.getStep() != UndoStep.UNDO_STEP_REPLAY
                 || undo.getSkippedAddressesCount() > 0
-                || !Arrays.stream(progressByShard)
+                || !Arrays.stream(listShards())
+                        .mapToObj(shard -> progressByShard[shard])
                         .allMatch(shard -> shard.getDone() && shard.getReportsMatchedClients())) {
             return List.of();
         }
@@ -231,6 +234,10 @@ final class UndoTask implements ShardTask {
     /** Adds what the time estimate needs, which is never logged. */
     private StepSummary.Builder summarizeRunningStep() {
         return summarize().toBuilder()
+                .setAwaitedUndo(Arrays.stream(progressByShard)
+                        .mapToLong(UndoProgress::getAwaitedUndo)
+                        .max()
+                        .orElse(0))
                 .setMailboxesDormant(Arrays.stream(progressByShard)
                         .mapToLong(UndoProgress::getMailboxesDormant)
                         .sum());

@@ -106,7 +106,7 @@ final class CoordinatorMetrics {
                         state -> States.findOpenUndo(state)
                                 .map(undo -> undo.getOrigin().getTimeMs() / 1_000)
                                 .orElse(0L))
-                .description("When the open undo was started, in Unix time; zero if none is open")
+                .description("When the oldest open undo was started, in Unix time; zero if none is open")
                 .baseUnit("seconds")
                 .register(registry);
         leaderGauge
@@ -130,7 +130,7 @@ final class CoordinatorMetrics {
             leaderGauge
                     .apply(
                             "undo.state",
-                            state -> States.findLatestUndo(state).filter(undo -> undo.getState() == undoState).stream()
+                            state -> States.findCurrentUndo(state).filter(undo -> undo.getState() == undoState).stream()
                                     .count())
                     .tag("state", Names.formatState(undoState))
                     .register(registry);

@@ -77,14 +77,15 @@ final class AuditEntries {
     /** Describes what {@code command} made an undo do beyond its own request: commit, abort or activate a filter. */
     static List<AuditEntry> describeUndoEffects(
             CoordinatorState before, CoordinatorStateOrBuilder after, Command command, Origin origin) {
-        Optional<Undo> changed = States.findLatestUndo(before)
+        return States.listChangeableUndos(before).stream()
                 .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
-                .flatMap(undo -> States.findUndo(after, undo.getId()))
-                .filter(undo -> !UndoTransitions.isRevisable(undo.getState()));
-        if (changed.isEmpty()) {
-            return List.of();
-        }
-        Undo undo = changed.get();
+                .flatMap(undo -> States.findUndo(after, undo.getId()).stream())
+                .filter(undo -> !UndoTransitions.isRevisable(undo.getState()))
+                .flatMap(undo -> describeEffects(undo, command, origin).stream())
+                .toList();
+    }
+
+    private static List<AuditEntry> describeEffects(Undo undo, Command command, Origin origin) {
         String name = Names.formatUndo(undo.getId());
         boolean aborted = undo.getState() == UndoState.UNDO_STATE_ABORTED;
         UndoAction action = aborted ? UndoAction.UNDO_ACTION_ABORT : UndoAction.UNDO_ACTION_COMMIT;

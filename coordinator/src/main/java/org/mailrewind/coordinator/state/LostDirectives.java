@@ -1,7 +1,11 @@
 package org.mailrewind.coordinator.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
@@ -23,8 +27,54 @@ public final class LostDirectives {
         return step.directive().getStep() == UndoStep.UNDO_STEP_COMMIT;
     }
 
-    /** Returns the steps for a shard whose last directive has {@code shardSequence}, up to the first unfinished commit. */
-    public static List<Step> listSteps(CoordinatorState state, long shardSequence) {
+    /** Returns the steps for the shard that has reported {@code status}. */
+    public static List<Step> listSteps(CoordinatorState state, CatchUpStatus status) {
+        CoordinatorState legacyState = state.toBuilder()
+                .clearUndos()
+                .addAllUndos(state.getUndosList().stream()
+                        .filter(undo -> !undo.getIsConcurrent())
+                        .toList())
+                .build();
+        List<Step> steps = listLegacySteps(legacyState, status.getUndoSequence());
+        Map<Long, UndoDirective> reportsByUndo = new HashMap<>();
+        status.getUndosList().forEach(report -> reportsByUndo.putIfAbsent(report.getUndo(), report));
+        // A commit that the shard has begun goes first, because those of overlapping scopes wait for it.
+        Comparator<Undo> order = Comparator.comparing((Undo undo) -> reportsByUndo
+                                .getOrDefault(undo.getId(), UndoDirective.getDefaultInstance())
+                                .getStep()
+                        != UndoStep.UNDO_STEP_COMMIT)
+                .thenComparing(undo -> UndoTransitions.isOpen(undo.getState()));
+        int shardCount = state.getTopology().getShardsCount();
+        state.getUndosList().stream()
+                .filter(undo ->
+                        undo.getIsConcurrent() && UndoDirectives.includesShard(undo, status.getShard(), shardCount))
+                .sorted(order)
+                .forEachOrdered(undo -> addConcurrentSteps(
+                        state,
+                        undo,
+                        reportsByUndo.getOrDefault(undo.getId(), UndoDirective.getDefaultInstance()),
+                        steps));
+        return steps;
+    }
+
+    private static void addConcurrentSteps(CoordinatorState state, Undo undo, UndoDirective report, List<Step> steps) {
+        // A report without a sequence is that of a finished commit, or of an undo that the shard does not have.
+        if (report.getSequence() == 0
+                && (report.getStep() == UndoStep.UNDO_STEP_COMMIT || undo.getState() == UndoState.UNDO_STATE_ABORTED)) {
+            return;
+        }
+        long sequence = undo.getSequence() - (undo.hasVerification() ? 1 : 0);
+        if (sequence >= report.getSequence()) {
+            addSteps(
+                    state,
+                    undo.toBuilder().clearVerification().setSequence(sequence).build(),
+                    report.getSequence(),
+                    steps);
+        }
+    }
+
+    /** Returns the steps of undos that are not concurrent, from {@code shardSequence} to the first unfinished commit. */
+    static List<Step> listLegacySteps(CoordinatorState state, long shardSequence) {
         List<Step> steps = new ArrayList<>();
         long[] sequences = listAscendingSequences(state.getUndosList());
         long currentId = States.findCurrentUndo(state).map(Undo::getId).orElse(0L);

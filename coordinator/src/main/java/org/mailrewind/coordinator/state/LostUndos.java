@@ -44,6 +44,13 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         if (directive.getSequence() > getLastSequence(state)) {
             return true;
         }
+        if (States.allowsConcurrentUndos(state)
+                && States.findUndo(state, directive.getUndo())
+                        .map(undo -> directive.getSequence() > undo.getSequence())
+                        .orElse(directive.getStep() == UndoStep.UNDO_STEP_REWIND
+                                || directive.getStep() == UndoStep.UNDO_STEP_REPLAY)) {
+            return true;
+        }
         if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT) {
             // An adoption from another shard may have raised the last sequence.
             return directive.getUndo()
@@ -80,7 +87,9 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
     void adoptDirectives(List<UndoDirective> directives) {
         long shardSequence =
                 directives.stream().mapToLong(UndoDirective::getSequence).max().orElse(0);
-        endReplacedSteps(shardSequence);
+        if (!States.allowsConcurrentUndos(state)) {
+            endReplacedSteps(shardSequence);
+        }
         List<UndoDirective> lost = directives.stream()
                 .filter(directive -> isStepLost(state, directive))
                 .toList();
@@ -159,6 +168,7 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         return Undo.newBuilder()
                 .setId(directive.getUndo())
                 .setOrigin(recovery)
+                .setIsConcurrent(States.allowsConcurrentUndos(state))
                 .setRepairOrigin(recovery)
                 .setRepairRevision(States.findLatestUndo(state)
                                 .map(Undo::getRepairRevision)
@@ -193,13 +203,14 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
     }
 
     /**
-     * One undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. A shard does not log
+     * Below feature level 4 one undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. A shard does not log
      * the repeat of a finished commit, so it then needs that undo's abort.
      */
     private void replaceUndo(Undo adopted) {
         Stream<Undo> others = state.getUndosList().stream()
                 .filter(undo -> undo.getId() != adopted.getId())
                 .map(undo -> UndoTransitions.isRevisable(undo.getState())
+                                && !States.allowsConcurrentUndos(state)
                                 && (undo.getId() < adopted.getId() || adopted.getStepPending())
                         ? abort(undo.toBuilder())
                                 .setStepPending(adopted.getState() == UndoState.UNDO_STATE_COMMITTING)
@@ -208,7 +219,6 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         List<Undo> undos = Stream.concat(others, Stream.of(adopted))
                 .sorted(Comparator.comparingLong(Undo::getId))
                 .toList();
-        state.clearUndos()
-                .addAllUndos(undos.subList(Math.max(0, undos.size() - UndoCommands.MAX_UNDO_COUNT), undos.size()));
+        UndoCommands.removeOldestUndo(state.clearUndos().addAllUndos(undos));
     }
 }

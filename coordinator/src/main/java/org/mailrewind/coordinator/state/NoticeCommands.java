@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -34,9 +33,11 @@ public final class NoticeCommands {
                 .build();
     }
 
-    /** Returns the undo whose wording can still change. */
-    public static Optional<Undo> findRevisableUndo(CoordinatorStateOrBuilder state) {
-        return States.findLatestUndo(state).filter(undo -> UndoTransitions.isRevisable(undo.getState()));
+    /** Returns the undos whose wording can still change. */
+    public static List<Undo> listRevisableUndos(CoordinatorStateOrBuilder state) {
+        return States.listOpenUndos(state).stream()
+                .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
+                .toList();
     }
 
     static NoticeWording applyChange(NoticeWording current, SetNotice change) {

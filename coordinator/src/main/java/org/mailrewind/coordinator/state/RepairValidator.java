@@ -57,6 +57,28 @@ final class RepairValidator {
         }
     }
 
+    /** Returns whether the range of {@code repair} certainly ends before {@code start}. */
+    boolean endsBefore(Repair repair, Point start) {
+        if (!repair.hasUntil()) {
+            return false;
+        }
+        if (repair.getUntil().equals(start)) {
+            return !start.hasTimeMs();
+        }
+        return isKnown(repair.getUntil())
+                && isKnown(start)
+                && locate("--until", repair.getUntil())
+                        .last()
+                        .isBefore(locate("--since", start).first());
+    }
+
+    /** A full list may have dropped the point of an open undo. */
+    private boolean isKnown(Point point) {
+        return point.hasTimeMs()
+                || States.findSnapshot(state, point.getSnapshot()).isPresent()
+                || States.findFilter(state, point.getFilterVersion()).isPresent();
+    }
+
     /** The operator may mean either to repair what preceded {@code version}, or to return to it. */
     private void checkNotReplaced(long version) {
         States.findFirst(

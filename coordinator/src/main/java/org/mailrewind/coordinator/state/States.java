@@ -33,28 +33,57 @@ public final class States {
         return count == 0 ? Optional.empty() : Optional.of(state.getUndos(count - 1));
     }
 
-    /** Returns the latest undo, unless a commit that was adopted from a shard is unfinished before it. */
+    /** Returns the oldest open undo, or else the latest. Below feature level 4, only an adopted commit precedes the latest. */
     public static Optional<Undo> findCurrentUndo(CoordinatorStateOrBuilder state) {
-        return findFirst(state.getUndosList(), undo -> undo.getState() == UndoState.UNDO_STATE_COMMITTING)
+        boolean isConcurrent = allowsConcurrentUndos(state);
+        return findFirst(
+                        state.getUndosList(),
+                        undo -> isConcurrent
+                                ? UndoTransitions.isOpen(undo.getState())
+                                : undo.getState() == UndoState.UNDO_STATE_COMMITTING)
                 .or(() -> findLatestUndo(state));
     }
 
-    /** Returns the undo that is neither committed nor aborted. */
+    static boolean allowsConcurrentUndos(CoordinatorStateOrBuilder state) {
+        return hasFeatureLevel(state, FeatureLevel.RELEASE_0_4);
+    }
+
+    /** Returns the undos that are neither committed nor aborted, oldest first. */
+    public static List<Undo> listOpenUndos(CoordinatorStateOrBuilder state) {
+        return state.getUndosList().stream()
+                .filter(undo -> UndoTransitions.isOpen(undo.getState()))
+                .toList();
+    }
+
+    /** Returns the open undos that a filter change affects. Below feature level 4, that can only be the latest. */
+    static List<Undo> listChangeableUndos(CoordinatorStateOrBuilder state) {
+        return allowsConcurrentUndos(state)
+                ? listOpenUndos(state)
+                : findLatestUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState())).stream()
+                        .toList();
+    }
+
+    /** Returns the oldest undo that is neither committed nor aborted. */
     public static Optional<Undo> findOpenUndo(CoordinatorStateOrBuilder state) {
         return findCurrentUndo(state).filter(undo -> UndoTransitions.isOpen(undo.getState()));
     }
 
-    /** Returns the open undo, or else the latest committed one. */
+    /** Returns the latest undo that is open or committed. */
     public static Optional<Undo> findLatestUnabortedUndo(CoordinatorStateOrBuilder state) {
         return findFirst(state.getUndosList().reversed(), undo -> undo.getState() != UndoState.UNDO_STATE_ABORTED);
     }
 
-    /** Returns the undo whose directive the shards must finish next. A verification waits for an earlier abort. */
-    public static Optional<Undo> findPendingUndo(CoordinatorStateOrBuilder state) {
+    /** Returns the undos whose directives the shards must finish now. Below feature level 4, they take turns. */
+    public static List<Undo> listPendingUndos(CoordinatorStateOrBuilder state) {
+        if (allowsConcurrentUndos(state)) {
+            return state.getUndosList().stream().filter(Undo::getStepPending).toList();
+        }
         long currentId = findCurrentUndo(state).map(Undo::getId).orElse(0L);
         return state.getUndosList().stream()
                 .filter(undo -> undo.getStepPending() && undo.getId() <= currentId && !isAbortDeferred(state, undo))
-                .min(Comparator.comparingLong(Undo::getSequence));
+                .min(Comparator.comparingLong(Undo::getSequence))
+                .stream()
+                .toList();
     }
 
     /** Returns whether the abort of {@code undo} waits for an adopted commit, whose end gives it a new sequence. */

@@ -46,22 +46,22 @@ final class UndoCommands {
     }
 
     long open(OpenUndo request) {
-        Undo previous = States.findCurrentUndo(state).orElse(Undo.getDefaultInstance());
-        if (previous.getId() != 0 && UndoTransitions.isOpen(previous.getState())) {
-            throw Refusals.createConflict("undo " + Names.formatUndo(previous.getId()) + " is "
-                    + Names.formatState(previous.getState()) + ", and one undo runs at a time; "
-                    + UndoTransitions.describeNextStep(previous));
-        }
+        Undo previous = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
+        UndoConflicts.checkCanOpen(state);
+        boolean isConcurrent = States.allowsConcurrentUndos(state);
         new RepairValidator(state, request.getRewindPoint(), clockSkewMs).validate(request.getRepair());
-        // The new undo's directives replace an unfinished abort or verification on every shard.
-        for (Undo pending :
-                state.getUndosList().stream().filter(Undo::getStepPending).toList()) {
-            store(pending.toBuilder().setStepPending(false).clearVerification());
+        if (!isConcurrent) {
+            // The new undo's directives replace an unfinished abort or verification on every shard.
+            for (Undo pending :
+                    state.getUndosList().stream().filter(Undo::getStepPending).toList()) {
+                store(pending.toBuilder().setStepPending(false).clearVerification());
+            }
         }
         Undo.Builder undo = Undo.newBuilder()
                 .setId(States.getNextNumber(state, previous.getId()))
                 .setOrigin(origin)
                 .setGoal(request.getGoal())
+                .setIsConcurrent(isConcurrent)
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
                 .setClockSkewMs(clockSkewMs);
@@ -71,10 +71,22 @@ final class UndoCommands {
         }
         startStep(undo);
         state.addUndos(undo);
-        if (state.getUndosCount() > MAX_UNDO_COUNT) {
-            state.removeUndos(0);
-        }
+        removeOldestUndo(state);
         return undo.getId();
+    }
+
+    /** Removes the oldest finished undo from a list that exceeds {@link #MAX_UNDO_COUNT}. */
+    static void removeOldestUndo(CoordinatorState.Builder state) {
+        if (state.getUndosCount() > MAX_UNDO_COUNT) {
+            int index = 0;
+            while (States.allowsConcurrentUndos(state)
+                    && index < MAX_UNDO_COUNT
+                    && (state.getUndos(index).getStepPending()
+                            || UndoTransitions.isOpen(state.getUndos(index).getState()))) {
+                index++;
+            }
+            state.removeUndos(index);
+        }
     }
 
     long change(ChangeUndo request) {
@@ -108,11 +120,20 @@ final class UndoCommands {
         store(undo.toBuilder().setNotice(NoticeCommands.applyChange(undo.getNotice(), change)));
     }
 
-    /** Returns the current undo. Only a verification can address an earlier one, and only while no undo is open. */
+    /** Below feature level 4, only a verification can address an earlier undo, and only while none is open. */
     private Undo getTarget(ChangeUndo request) {
         Undo latest = States.findCurrentUndo(state)
                 .orElseThrow(
                         () -> Refusals.createConflict("there is no undo; start one with `undo rewind` or `undo run`"));
+        if (States.allowsConcurrentUndos(state)) {
+            if (request.getUndo() != 0) {
+                return States.findUndo(state, request.getUndo())
+                        .orElseThrow(() -> Refusals.createConflict(
+                                "there is no undo " + Names.formatUndo(request.getUndo()) + "; see `undo list`"));
+            }
+            UndoConflicts.checkUnambiguous(
+                    States.listOpenUndos(state).stream().map(Undo::getId).toList());
+        }
         if (request.getAction() == UndoAction.UNDO_ACTION_VERIFY
                 && !UndoTransitions.isOpen(latest.getState())
                 && Topologies.getFeatureLevel(state.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)) {
@@ -191,35 +212,37 @@ final class UndoCommands {
 
     /** Makes the open undo need another replay, unless its commit has begun. */
     void invalidateReplay() {
-        States.findLatestUndo(state)
+        States.listChangeableUndos(state).stream()
                 .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
-                .ifPresent(undo -> store(undo.toBuilder().clearReplaySequence()));
+                .forEach(undo -> store(undo.toBuilder().clearReplaySequence()));
     }
 
     /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */
     void supersedeRepairFilter(long version) {
-        States.findLatestUndo(state)
-                .filter(undo -> UndoTransitions.isOpen(undo.getState())
-                        && undo.getRepair().hasFilterSource())
-                .filter(undo -> undo.getRepair().getSupersedingFilterVersion() == 0)
-                .map(Undo::toBuilder)
-                .ifPresent(undo -> {
-                    undo.getRepairBuilder().setSupersedingFilterVersion(version);
-                    renewDirective(undo);
-                    store(undo);
-                });
+        States.listChangeableUndos(state).forEach(undo -> supersedeRepairFilter(undo.toBuilder(), version));
+    }
+
+    private void supersedeRepairFilter(Undo.Builder undo, long version) {
+        if (undo.getRepair().hasFilterSource() && undo.getRepair().getSupersedingFilterVersion() == 0) {
+            undo.getRepairBuilder().setSupersedingFilterVersion(version);
+            renewDirective(undo);
+            store(undo);
+        }
     }
 
     /** Ends the range of the open undo's filter at an adopted {@code filter} that follows the repair, or includes an earlier one. */
     void applyAdoptedFilter(FilterScript filter, boolean becomesActive) {
-        Undo.Builder undo = States.findLatestUndo(state).orElse(Undo.getDefaultInstance()).toBuilder();
+        States.listChangeableUndos(state).forEach(undo -> applyAdoptedFilter(undo.toBuilder(), filter, becomesActive));
+    }
+
+    private void applyAdoptedFilter(Undo.Builder undo, FilterScript filter, boolean becomesActive) {
         if (!undo.getRepair().hasFilterSource()) {
             return;
         }
         boolean followsRepair = isSetAfterRepair(filter, undo);
         if (!UndoTransitions.isRevisable(undo.getState())) {
             if (followsRepair && becomesActive) {
-                supersedeRepairFilter(filter.getVersion());
+                supersedeRepairFilter(undo, filter.getVersion());
             }
             return;
         }
@@ -248,7 +271,7 @@ final class UndoCommands {
 
     void endStep(StepResult result) {
         Optional<Undo> current =
-                States.findPendingUndo(state).filter(undo -> undo.getSequence() == result.getSequence());
+                States.findFirst(States.listPendingUndos(state), undo -> undo.getSequence() == result.getSequence());
         if (current.isEmpty()) {
             return;
         }
@@ -297,6 +320,7 @@ final class UndoCommands {
         }
         for (Undo waiting : List.copyOf(state.getUndosList())) {
             if (waiting.getStepPending()
+                    && !waiting.getIsConcurrent()
                     && (waiting.getId() > ended.getId() || waiting.getState() == UndoState.UNDO_STATE_ABORTED)) {
                 store(waiting.toBuilder().setSequence(new LostUndos(state, origin).getNextSequence(0)));
             }
@@ -377,7 +401,13 @@ final class UndoCommands {
     }
 
     private void setRepair(Undo.Builder undo, Repair repair, long previousRevision) {
-        long revision = States.getNextNumber(state, previousRevision);
+        long lastRevision = States.allowsConcurrentUndos(state)
+                ? state.getUndosList().stream()
+                        .mapToLong(Undo::getRepairRevision)
+                        .max()
+                        .orElse(0)
+                : previousRevision;
+        long revision = States.getNextNumber(state, lastRevision);
         long rescanId =
                 States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4) && RescanReuse.keepsAnswers(undo, repair)
                         ? undo.getRepair().getRescan().getId()
@@ -392,9 +422,20 @@ final class UndoCommands {
         if (repair.hasRescan()) {
             undo.getRepairBuilder().getRescanBuilder().setId(rescanId);
         }
+        for (long revertedId : repair.getRevertedUndosList()) {
+            if (revertedId > undo.getId()) {
+                throw Refusals.createConflict(
+                        "undo " + Names.formatUndo(undo.getId()) + " cannot revert the later undo "
+                                + Names.formatUndo(revertedId) + "; start a new undo for that");
+            }
+        }
+        UndoConflicts.checkVerdictsDisjoint(state, undo);
     }
 
     private void startCommit(Undo.Builder undo) {
+        if (undo.getIsConcurrent()) {
+            undo.setFirstOpenUndo(States.listOpenUndos(state).getFirst().getId());
+        }
         RepairFilters.findSourceToActivate(state, undo)
                 .ifPresent(source -> undo.setActivatedFilterVersion(catalog.addFilter(source, undo.getId())));
         startStep(undo.setPaused(false)
@@ -456,8 +497,9 @@ final class UndoCommands {
     private void renewDirective(Undo.Builder undo) {
         long lastSequence =
                 state.getUndosList().stream().mapToLong(Undo::getSequence).reduce(undo.getSequence(), Math::max);
+        // The skipped number is for the replay that a shard may have to repeat before a commit.
         // Using the time keeps sequences increasing even if a forced recovery has dropped the end of this log.
-        undo.setSequence(Math.max(lastSequence + 1, origin.getTimeMs()))
+        undo.setSequence(Math.max(lastSequence + (undo.getIsConcurrent() ? 2 : 1), origin.getTimeMs()))
                 .setStepPending(true)
                 .clearError();
     }

@@ -1,6 +1,9 @@
 package org.mailrewind.coordinator.state;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
@@ -9,7 +12,9 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
 
 /** Derives what the shards must do from an {@link Undo}. */
 public final class UndoDirectives {
@@ -36,10 +41,9 @@ public final class UndoDirectives {
 
     /** Returns whether an undo is open, and its step's start, or a running step's {@code lastProgressMs}, is within {@link #ACTIVE_DURATION}. */
     public static boolean isAnyActive(CoordinatorState state, long lastProgressMs, long nowMs) {
-        return States.findOpenUndo(state)
-                .filter(undo -> nowMs - Math.max(undo.getStepStartedMs(), isRunning(undo) ? lastProgressMs : 0)
-                        < ACTIVE_DURATION.toMillis())
-                .isPresent();
+        return States.listOpenUndos(state).stream()
+                .anyMatch(undo -> nowMs - Math.max(undo.getStepStartedMs(), isRunning(undo) ? lastProgressMs : 0)
+                        < ACTIVE_DURATION.toMillis());
     }
 
     /** Returns the present directive. Time points are widened, so that no shard's clock leaves a verb out. */
@@ -72,6 +76,9 @@ public final class UndoDirectives {
         }
         return directive
                 .setUndo(undo.getId())
+                .setIsConcurrent(
+                        undo.getIsConcurrent() || (undo.hasVerification() && States.allowsConcurrentUndos(state)))
+                .setFirstOpenUndo(undo.getFirstOpenUndo())
                 .setSequence(undo.getSequence())
                 .setStep(getStep(undo))
                 .setRewindPoint(shift(addFilterAcceptance(undo.getRewindPoint(), state), -undo.getClockSkewMs()))
@@ -82,6 +89,37 @@ public final class UndoDirectives {
                 .setActiveFilter(States.getActiveFilter(state))
                 .addAllSkippedAddresses(undo.getSkippedAddressesList())
                 .build();
+    }
+
+    /** Returns the shards that get the undo's directives, in ascending order. A domain can have mailboxes on any shard. */
+    public static int[] listShards(UndoOrBuilder undo, int shardCount) {
+        if (!undo.getIsConcurrent()
+                || undo.getScope().getAddressesCount() == 0
+                || undo.getScope().getDomainsCount() > 0) {
+            return IntStream.range(0, shardCount).toArray();
+        }
+        return undo.getScope().getAddressesList().stream()
+                .mapToInt(address -> MailboxId.of(new Address(address)).getShardIndex(shardCount))
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    public static boolean includesShard(UndoOrBuilder undo, int shard, int shardCount) {
+        return Arrays.binarySearch(listShards(undo, shardCount), shard) >= 0;
+    }
+
+    /** Returns {@code directive} without the reverts of undos that {@code shard} has never received. */
+    public static UndoDirective.Builder restrictToShard(UndoDirective directive, int shard, CoordinatorState state) {
+        int shardCount = state.getTopology().getShardsCount();
+        List<Long> revertedIds = directive.getRepair().getRevertedUndosList().stream()
+                .filter(id -> States.findUndo(state, id)
+                        .map(undo -> includesShard(undo, shard, shardCount))
+                        .orElse(true))
+                .toList();
+        return directive.toBuilder()
+                .setRepair(
+                        directive.getRepair().toBuilder().clearRevertedUndos().addAllRevertedUndos(revertedIds));
     }
 
     /** Both fields are zero for a filter that was set below feature level 3. */

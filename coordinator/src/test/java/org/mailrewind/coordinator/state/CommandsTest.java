@@ -302,16 +302,16 @@ class CommandsTest {
                 .setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_2.getNumber()))
                 .build();
         assertThat(submit(createChange(UNDO_ACTION_VERIFY))).isEqualTo(1);
-        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(States.listPendingUndos(state)).containsExactly(getUndo());
         endStep();
-        Undo verified = States.findPendingUndo(state).orElseThrow();
+        Undo verified = States.listPendingUndos(state).getFirst();
         assertThat(verified.getId()).isEqualTo(1);
         assertThat(UndoDirectives.getStep(verified)).isEqualTo(UndoStep.UNDO_STEP_VERIFY);
         assertThat(verified.getSequence()).isGreaterThan(getUndo().getSequence());
 
         timeMs = START.getTimeMs();
         submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
-        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(States.listPendingUndos(state)).containsExactly(getUndo());
         assertThat(getUndo().getSequence()).isGreaterThan(verified.getSequence());
         assertThat(getRefusal(createChange(UNDO_ACTION_VERIFY))).contains("u3 is rewound");
     }
@@ -796,7 +796,7 @@ class CommandsTest {
         submit(Command.newBuilder().setAdoptFromShard(status));
         submit(Command.newBuilder().setAdoptFromShard(status));
 
-        assertThat(States.findPendingUndo(state)).contains(state.getUndos(0));
+        assertThat(States.listPendingUndos(state)).containsExactly(state.getUndos(0));
         assertThat(state.getUndos(1).getStepPending()).isTrue();
         assertThat(state.getUndos(1).getSequence())
                 .isGreaterThan(state.getUndos(0).getSequence() + 1);
@@ -808,7 +808,7 @@ class CommandsTest {
         adoptDirectives(createLostCommit(1), createLostCommit(2));
         endPendingStep(BLOCKED);
 
-        assertThat(States.findPendingUndo(state)).isEmpty();
+        assertThat(States.listPendingUndos(state)).isEmpty();
         assertThat(send(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR))
                         .getFailure()
                         .getMessage())
@@ -816,7 +816,7 @@ class CommandsTest {
         assertThat(submit(createChange(UNDO_ACTION_COMMIT))).isOne();
         endPendingStep(StepSummary.getDefaultInstance());
 
-        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(States.listPendingUndos(state)).containsExactly(getUndo());
         assertThat(getUndo().getSequence()).isGreaterThan(state.getUndos(0).getSequence() + 1);
     }
 
@@ -824,7 +824,7 @@ class CommandsTest {
     void catchUpEndsWithTheFirstUnfinishedCommit() {
         bootstrapCluster();
         adoptDirectives(createLostCommit(1), createLostCommit(2));
-        assertThat(LostDirectives.listSteps(state, 0))
+        assertThat(LostDirectives.listLegacySteps(state, 0))
                 .extracting(step -> step.directive().getUndo())
                 .containsExactly(1L, 1L);
     }
@@ -838,7 +838,7 @@ class CommandsTest {
                 .setChangeUndo(ChangeUndo.newBuilder().setUndo(1).setAction(UNDO_ACTION_VERIFY)));
         submit(createOpening(UNDO_GOAL_MANUAL, START, Repair.getDefaultInstance()));
 
-        assertThat(LostDirectives.listSteps(state, 0))
+        assertThat(LostDirectives.listLegacySteps(state, 0))
                 .extracting(step -> step.directive().getSequence())
                 .isSorted()
                 .doesNotHaveDuplicates();
@@ -850,7 +850,7 @@ class CommandsTest {
         runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
         submit(createChange(UNDO_ACTION_VERIFY));
         adoptDirectives(createLostCommit(2).setSequence(timeMs + 50));
-        assertThat(States.findPendingUndo(state)).contains(getUndo());
+        assertThat(States.listPendingUndos(state)).containsExactly(getUndo());
     }
 
     @Test
@@ -873,13 +873,14 @@ class CommandsTest {
         state = state.toBuilder().setNumberFloor(10_000).build();
         long abortedId = submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
         adoptDirectives(createLostCommit(adoptedId));
-        Undo adopted = States.findPendingUndo(state).orElseThrow();
+        Undo adopted = States.listPendingUndos(state).getFirst();
         assertThat(adopted.getId()).isEqualTo(adoptedId);
         adoptDirectives(createLostCommit(adoptedId).setSequence(adopted.getSequence()));
 
         endPendingStep(StepSummary.getDefaultInstance());
 
-        UndoDirective next = UndoDirectives.create(States.findPendingUndo(state).orElseThrow(), state);
+        UndoDirective next =
+                UndoDirectives.create(States.listPendingUndos(state).getFirst(), state);
         assertThat(next.getUndo()).isEqualTo(abortedId);
         assertThat(next.getStep()).isEqualTo(UndoStep.UNDO_STEP_ABORT);
         assertThat(next.getSequence()).isGreaterThan(adopted.getSequence());
@@ -1018,7 +1019,7 @@ class CommandsTest {
     }
 
     private void endPendingStep(StepSummary summary) {
-        long sequence = States.findPendingUndo(state).orElseThrow().getSequence();
+        long sequence = States.listPendingUndos(state).getFirst().getSequence();
         submit(Command.newBuilder()
                 .setStepEnded(StepResult.newBuilder().setSequence(sequence).setSummary(summary)));
     }
@@ -1166,7 +1167,7 @@ class CommandsTest {
                 UNDO_GOAL_COMMIT,
                 START,
                 Repair.newBuilder().addCancelledClients("192.0.2.1").build()));
-        assertThat(LostDirectives.listSteps(state, 0))
+        assertThat(LostDirectives.listLegacySteps(state, 0))
                 .extracting(step -> step.directive().getRepair().getUntil().getTimeMs())
                 .containsExactly(timeMs, timeMs);
     }

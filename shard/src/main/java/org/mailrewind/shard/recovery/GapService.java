@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
@@ -272,16 +274,20 @@ public final class GapService {
     private static ControlResponse readStatus(ShardReader state, CatchUp request) {
         CatchUpStatus.Builder status = CatchUpStatus.newBuilder()
                 .setAwaitsUndos(state.getCatchUpStage() != CatchUpStage.COMPLETE)
-                .setUndoSequence(UndoRows.readState(state).getSequence());
-        UndoState last = UndoRows.readState(state);
+                .setUndoSequence(UndoRows.readState(state, UndoRows.LEGACY_SLOT).getSequence());
+        List<UndoState> undoStates = UndoRows.listStates(state);
+        Set<Long> undosInCommitStep = undoStates.stream()
+                .filter(last -> last.getStep() == UndoStep.UNDO_STEP_COMMIT)
+                .map(last -> last.getRepair().getUndo())
+                .collect(Collectors.toSet());
         for (ResolvedRepair repair : UndoRows.listCommitted(state)) {
-            if (repair.getUndo() != last.getRepair().getUndo() || last.getStep() != UndoStep.UNDO_STEP_COMMIT) {
+            if (!undosInCommitStep.contains(repair.getUndo())) {
                 status.addUndos(toDirective(repair)
                         .setStep(UndoStep.UNDO_STEP_COMMIT)
                         .addAllSkippedAddresses(repair.getSkippedAddressesList()));
             }
         }
-        if (last.getSequence() != 0) {
+        for (UndoState last : undoStates) {
             status.addUndos(toDirective(last.getRepair())
                     .setStep(last.getStep())
                     .setSequence(last.getSequence())

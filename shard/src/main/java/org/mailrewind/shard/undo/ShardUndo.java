@@ -10,7 +10,7 @@ import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.UndoCommand;
-import org.mailrewind.shard.undo.leader.UndoLeader;
+import org.mailrewind.shard.undo.leader.UndoLeaders;
 import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
@@ -35,12 +35,12 @@ public final class ShardUndo {
     private final ShardContext shard;
     private final UndoResources resources;
     private final FollowerWorker followerWorker;
-    private final UndoLeader leader;
+    private final UndoLeaders leader;
 
     public ShardUndo(ShardContext shard, UndoResources resources, SpamScanner scanner) {
         this.shard = shard;
         this.resources = resources;
-        leader = new UndoLeader(shard, resources, scanner);
+        leader = new UndoLeaders(shard, resources, scanner);
         followerWorker = new FollowerWorker(shard, resources);
     }
 
@@ -59,7 +59,8 @@ public final class ShardUndo {
             case STAGE -> List.of(ReleasedCutoverApplier.applyStage(command.getStage(), transaction));
             case DIRECTIVE -> {
                 DirectiveApplier.applyDirective(command.getDirective(), transaction);
-                followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
+                followerWorker.releaseUnused(UndoRows.readState(
+                        transaction.getReader(), UndoRows.findSlot(transaction.getReader(), command.getDirective())));
                 yield List.of();
             }
             case LOSSY_GAP -> {
@@ -68,7 +69,8 @@ public final class ShardUndo {
             }
             case FINISH -> {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
-                followerWorker.releaseUnused(UndoRows.readState(transaction.getReader()));
+                followerWorker.releaseUnused(UndoRows.readState(
+                        transaction.getReader(), command.getFinish().getSlot()));
                 yield List.of();
             }
             case RESCAN -> {

@@ -43,7 +43,8 @@ final class ManualCommit {
 
     /** Forgets everything that the log does not hold. */
     void changeLeader() {
-        builder = new CutoverBuilder(repair.getUndo(), shard.read(this::createReplayer), maxInlineChangeCount);
+        builder = new CutoverBuilder(
+                repair.getUndo(), repair.getUndo(), shard.read(this::createReplayer), maxInlineChangeCount);
     }
 
     boolean isCutOver() {

@@ -75,7 +75,11 @@ public final class StoredReplayBenchmark {
 
     private static ShardPlan createPlan(ShardView view, String filterSource, boolean usesShortcuts) {
         ResolvedRepair repair = ResolvedRepair.newBuilder()
-                .setUndo(UndoRows.readState(view).getRepair().getUndo() + 1)
+                .setUndo(UndoRows.listStates(view).stream()
+                                .mapToLong(earlier -> earlier.getRepair().getUndo())
+                                .max()
+                                .orElse(0)
+                        + 1)
                 .setRewindPosition(
                         view.findFilterPosition(view.getFilterVersion()).orElseThrow())
                 .setRulesVersion(RulesVersion.LATEST.getStoredNumber())

@@ -49,6 +49,7 @@ abstract class UndoFixture {
     final FaultyUndoEngine engine = new FaultyUndoEngine(service);
     final UndoDirective.Builder directive = UndoDirective.newBuilder()
             .setRewindPoint(Point.newBuilder().setFilterVersion(0))
+            .setIsConcurrent(true)
             .setWaitMs(20);
     EmbeddedShard shard;
 

@@ -170,6 +170,7 @@ final class TaskDispatcher {
         follower.taskCount++;
         FollowerTask.Builder task = FollowerTask.newBuilder()
                 .setTerm(step.term())
+                .setSlot(step.state().getSlot())
                 .setStepId(step.state().getStepId())
                 .setOptional(!step.isCommit());
         ids.forEach(id -> task.addMailboxes(id.value()));

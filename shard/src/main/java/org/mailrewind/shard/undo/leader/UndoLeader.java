@@ -36,50 +36,49 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the logged step while its replica leads: lists the mailboxes, drives them, and logs that the step is done.
+ * Runs the logged step of one slot while its replica leads: lists the mailboxes, drives them, and logs that the step is done.
  *
- * <p>Any thread may call the public methods. Everything else in this package runs on the node's leader thread. Only a
+ * <p>Any thread may call {@link #stopLeading}. Everything else runs on the node's leader thread. Only a
  * step's final totals and its cutovers are logged, so a new leader replays again what it needs.
  */
-public final class UndoLeader {
+final class UndoLeader {
     private static final Logger LOG = LoggerFactory.getLogger(UndoLeader.class);
-    private static final long NOT_LEADING = -1;
+    static final long NOT_LEADING = -1;
 
     private final ShardContext shard;
     private final UndoResources resources;
     private final ShardRescan rescan;
     private final Executor leaderThread;
-    private volatile long term = NOT_LEADING;
+    private final long slot;
+    private volatile long term;
 
     private @Nullable Job job;
     private @Nullable ReplayCache cache;
     private Map<MailboxId, WorkQueue> commitQueues = new HashMap<>();
 
-    public UndoLeader(ShardContext shard, UndoResources resources, SpamScanner scanner) {
+    UndoLeader(ShardContext shard, UndoResources resources, SpamScanner scanner, long slot, long term) {
+        this.slot = slot;
+        this.term = term;
         this.shard = shard;
         this.resources = resources;
         leaderThread = resources.threads().leader();
         rescan = new ShardRescan(shard, scanner, resources.pacer(), () -> leaderThread.execute(this::reconcileJob));
     }
 
-    public void startLeading(long newTerm) {
-        term = newTerm;
-        leaderThread.execute(this::reconcileJob);
-    }
-
-    public boolean isLeading() {
-        return term != NOT_LEADING;
+    /** Returns whether this object holds nothing that a new one would lack. */
+    boolean isIdle() {
+        return job == null && cache == null && !rescan.isRunning();
     }
 
     /** Cancels the running tasks, without waiting for them. */
-    public void stopLeading() {
+    void stopLeading() {
         term = NOT_LEADING;
         leaderThread.execute(rescan::stop);
         leaderThread.execute(this::discardWork);
     }
 
     /** Logs the directive if it is new. The future completes when the step ends or {@code wait_ms} has passed. */
-    public CompletableFuture<UndoProgress> handleDirective(UndoDirective directive) {
+    CompletableFuture<UndoProgress> handleDirective(UndoDirective directive) {
         return CompletableFuture.supplyAsync(this::readState, leaderThread)
                 .thenCompose(state -> findEarlierCommit(directive, state)
                         .map(CompletableFuture::completedFuture)
@@ -102,6 +101,13 @@ public final class UndoLeader {
     }
 
     private CompletableFuture<UndoProgress> runDirective(UndoDirective directive, UndoState state) {
+        try (ShardView view = shard.openView()) {
+            long awaitedUndo = UndoRows.findAwaitedUndo(view, directive, state);
+            if (awaitedUndo != 0) {
+                return CompletableFuture.completedFuture(
+                        UndoProgress.newBuilder().setAwaitedUndo(awaitedUndo).build());
+            }
+        }
         return logIfNewer(directive, state)
                 .thenComposeAsync(_ -> waitForJob(directive.getWaitMs()), leaderThread)
                 .thenComposeAsync(_ -> confirmIfBlocked(getProgress()), leaderThread);
@@ -137,7 +143,7 @@ public final class UndoLeader {
     }
 
     /** Makes the job and the cache match the logged state. */
-    private void reconcileJob() {
+    void reconcileJob() {
         long currentTerm = term;
         if (currentTerm == NOT_LEADING) {
             return;
@@ -180,22 +186,23 @@ public final class UndoLeader {
 
     private UndoProgress getProgress() {
         try (ShardView view = shard.openView()) {
-            UndoProgress.Builder progress =
-                    LoggedProgress.read(view).setNode(shard.getNodeAddress().toString());
+            UndoState state = UndoRows.readState(view, slot);
+            UndoProgress.Builder progress = LoggedProgress.read(view, state)
+                    .setNode(shard.getNodeAddress().toString());
             if (job != null
                     && job.driver != null
                     && !progress.getDone()
                     && job.state.getSequence() == progress.getSequence()) {
                 job.driver.describeProgress(progress, view);
             }
-            rescan.describe(UndoRows.readState(view), progress);
+            rescan.describe(state, progress);
             return progress.build();
         }
     }
 
     private UndoState readState() {
         try (ShardView view = shard.openView()) {
-            return UndoRows.readState(view);
+            return UndoRows.readState(view, slot);
         }
     }
 
@@ -254,7 +261,7 @@ public final class UndoLeader {
         private Supplier<StepDriver> prepareDriver() {
             try (ShardView view = shard.openView()) {
                 // A view newer than the step could list this undo as committed.
-                UndoState current = UndoRows.readState(view);
+                UndoState current = UndoRows.readState(view, slot);
                 if (current.getStepId() != step.state().getStepId() || current.getDone()) {
                     throw new CancellationException("the step has ended");
                 }
@@ -278,8 +285,10 @@ public final class UndoLeader {
             driver.advance();
             finishing = driver.isFinished();
             if (finishing) {
-                FinishStep.Builder finish =
-                        FinishStep.newBuilder().setStepId(state.getStepId()).setResults(driver.getUnloggedResults());
+                FinishStep.Builder finish = FinishStep.newBuilder()
+                        .setSlot(slot)
+                        .setStepId(state.getStepId())
+                        .setResults(driver.getUnloggedResults());
                 step.logCommand(UndoCommand.newBuilder().setFinish(finish).build(), _ -> reconcileJob(), this::abandon);
             }
         }

@@ -189,7 +189,8 @@ final class RescanJob {
 
     private Object propose(RescanCommand.Builder command) throws InterruptedException, ExecutionException {
         return shard.propose(UndoCommand.newBuilder()
-                        .setRescan(command.setRescanId(rescanId))
+                        .setRescan(
+                                command.setRescanId(rescanId).setSlot(getState().getSlot()))
                         .build()
                         .toByteString())
                 .get();

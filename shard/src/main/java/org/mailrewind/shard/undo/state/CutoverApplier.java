@@ -72,6 +72,7 @@ public final class CutoverApplier {
             boolean isComplete = effectiveParts.size() == command.getPartsCount();
             addResults(
                     transaction,
+                    state.getSlot(),
                     effectiveParts.size(),
                     List.of(isComplete ? command.getTotals() : sumTotals(effectiveParts)));
         }
@@ -90,12 +91,13 @@ public final class CutoverApplier {
         return mailbox != null && !mailbox.hasAppliedUndo(state.getRepair().getUndo());
     }
 
-    static void addResults(ShardTransaction transaction, int mailboxCount, List<UndoTotals> addedTotals) {
-        StepResults results = UndoRows.readResults(transaction.getReader());
+    static void addResults(ShardTransaction transaction, long slot, int mailboxCount, List<UndoTotals> addedTotals) {
+        StepResults results = UndoRows.readResults(transaction.getReader(), slot);
         UndoTotalsBuilder totals = new UndoTotalsBuilder().add(results.getTotals());
         addedTotals.forEach(totals::add);
         UndoRows.writeResults(
                 transaction,
+                slot,
                 results.toBuilder()
                         .setMailboxCount(results.getMailboxCount() + mailboxCount)
                         .setTotals(totals.build())
@@ -103,7 +105,7 @@ public final class CutoverApplier {
     }
 
     static UndoState requireCommitting(long undo, ShardTransaction transaction) {
-        UndoState state = UndoRows.readState(transaction.getReader());
+        UndoState state = UndoRows.findState(transaction.getReader(), undo);
         if (state.getRepair().getUndo() != undo || state.getStep() != UndoStep.UNDO_STEP_COMMIT || state.getDone()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NOT_PERMITTED, "undo " + Diffs.formatUndoId(undo) + " is not committing");

@@ -32,8 +32,8 @@ import org.mailrewind.store.StoredOperation;
 
 /** The transitions of a shard's {@link UndoState}. Deterministic; runs on the apply thread of every replica. */
 public final class DirectiveApplier {
-    /** Keys the history pin of the step in progress. A committed undo's pin has the undo's number. */
-    private static final long STEP_PIN = 0;
+    /** Distinguishes the history pin of a step in progress from a committed undo's, which has the undo's number. */
+    private static final long STEP_PIN_BIT = 1L << 62;
 
     /** The coordinator's time and a shard's differ by less. */
     private static final long MAX_CLOCK_SKEW_MS = 1000;
@@ -41,8 +41,10 @@ public final class DirectiveApplier {
     private DirectiveApplier() {}
 
     public static void applyDirective(UndoDirective directive, ShardTransaction transaction) {
-        UndoState current = UndoRows.readState(transaction.getReader());
-        if (directive.getSequence() <= current.getSequence()) {
+        ShardReader reader = transaction.getReader();
+        UndoState current = UndoRows.readState(reader, UndoRows.findSlot(reader, directive));
+        if (directive.getSequence() <= current.getSequence()
+                || UndoRows.findAwaitedUndo(reader, directive, current) != 0) {
             return;
         }
         try {
@@ -128,8 +130,7 @@ public final class DirectiveApplier {
     /** Call it after a lossy recovery has added a gap, before any cutover continues. */
     public static void applyGap(ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
-        UndoState state = UndoRows.readState(reader);
-        if (state.getStep() == UNDO_STEP_COMMIT && !state.getDone()) {
+        for (UndoState state : UndoRows.listCommittingStates(reader)) {
             ResolvedRepair repair =
                     endRangeAtLoss(state.getRepair(), reader.listGaps().getLast());
             UndoRows.writeState(transaction, state.toBuilder().setRepair(repair).build());
@@ -174,7 +175,7 @@ public final class DirectiveApplier {
 
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
-        UndoState state = UndoRows.readState(reader);
+        UndoState state = UndoRows.readState(reader, finish.getSlot());
         if (state.getStepId() != finish.getStepId() || state.getDone()) {
             return;
         }
@@ -185,15 +186,18 @@ public final class DirectiveApplier {
             discardSkippedStages(state, transaction);
             if (state.hasCommitPosition()) {
                 CutoverApplier.addResults(
-                        transaction, Math.toIntExact(finish.getResults().getMailboxCount()), List.of());
+                        transaction,
+                        state.getSlot(),
+                        Math.toIntExact(finish.getResults().getMailboxCount()),
+                        List.of());
             }
             ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
             if (state.getCommitStartedMs() != 0) {
-                List<String> lateAddresses = LoggedProgress.read(reader).getLateSkipAddressesList();
+                List<String> lateAddresses = LoggedProgress.read(reader, state).getLateSkipAddressesList();
                 committed
                         .setCommitStartedMs(state.getCommitStartedMs())
                         .setCommitRecoveryEpoch(state.getCommitRecoveryEpoch())
-                        .setCommitResults(UndoRows.readResults(reader))
+                        .setCommitResults(UndoRows.readResults(reader, state.getSlot()))
                         .addAllSkippedAddresses(state.getSkippedAddressesList().stream()
                                 .filter(address -> !lateAddresses.contains(address))
                                 .toList());
@@ -204,12 +208,16 @@ public final class DirectiveApplier {
             UndoRows.writeCommitted(transaction, committed.build());
             deleteExpiredRepairs(transaction);
         } else {
-            UndoRows.writeResults(transaction, finish.getResults());
+            UndoRows.writeResults(transaction, state.getSlot(), finish.getResults());
         }
         if (state.getStep() != UNDO_STEP_REPLAY) {
-            transaction.unpinHistory(STEP_PIN);
+            transaction.unpinHistory(getStepPin(state.getSlot()));
         }
         UndoRows.writeState(transaction, state.toBuilder().setDone(true).build());
+    }
+
+    private static long getStepPin(long slot) {
+        return slot == UndoRows.LEGACY_SLOT ? 0 : STEP_PIN_BIT | slot;
     }
 
     private static void beginStep(
@@ -222,23 +230,29 @@ public final class DirectiveApplier {
                 .setCommitStartedMs(directive.getCommitStartedMs())
                 .setCommitRecoveryEpoch(directive.getCommitRecoveryEpoch())
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
-        UndoRows.writeResults(transaction, StepResults.getDefaultInstance());
+        UndoRows.writeResults(transaction, next.getSlot(), StepResults.getDefaultInstance());
         if (directive.hasNoticeSettings()) {
             transaction.putNoticeSettings(repair.getUndo(), directive.getNoticeSettings());
         }
         if (step == UNDO_STEP_ABORT) {
-            transaction.unpinHistory(STEP_PIN);
+            transaction.unpinHistory(getStepPin(next.getSlot()));
             return;
         }
         ShardReader reader = transaction.getReader();
         if (step == UNDO_STEP_COMMIT && reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             next.setCommitPosition(reader.getPosition());
         }
+        if (step == UNDO_STEP_COMMIT && directive.getIsConcurrent()) {
+            // A recovered coordinator may have yet to adopt an undo that is open here.
+            next.setFirstOpenUndo(UndoRows.listActiveStates(reader).stream()
+                    .mapToLong(state -> state.getRepair().getUndo())
+                    .reduce(directive.getFirstOpenUndo(), Math::min));
+        }
         long startPosition = ShardPlan.create(reader, next.build()).getStartPosition();
         if (startPosition < reader.getHorizonPosition()) {
             throw createExpiredRefusal(repair.getUndo(), reader);
         }
-        transaction.pinHistory(STEP_PIN, startPosition, Long.MAX_VALUE);
+        transaction.pinHistory(getStepPin(next.getSlot()), startPosition, Long.MAX_VALUE);
     }
 
     /** Resolves each point once, so that a repeated directive cannot move it. */

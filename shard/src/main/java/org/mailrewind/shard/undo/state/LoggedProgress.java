@@ -43,9 +43,8 @@ public final class LoggedProgress {
         return progress;
     }
 
-    public static UndoProgress.Builder read(ShardReader reader) {
-        UndoState state = UndoRows.readState(reader);
-        StepResults results = UndoRows.readResults(reader);
+    public static UndoProgress.Builder read(ShardReader reader, UndoState state) {
+        StepResults results = UndoRows.readResults(reader, state.getSlot());
         boolean hasResults = state.getDone() && state.getStep() != UndoStep.UNDO_STEP_REWIND;
         UndoProgress.Builder progress = UndoProgress.newBuilder()
                 .setSequence(state.getSequence())
@@ -59,11 +58,17 @@ public final class LoggedProgress {
                 .setTotals(results.getTotals());
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
-            if (mailbox != null
-                    && mailbox.head.undos.lastUndo() == state.getRepair().getUndo()) {
+            if (mailbox != null && hasCutOver(mailbox, state.getRepair())) {
                 progress.addLateSkipAddresses(address);
             }
         }
         return progress;
+    }
+
+    private static boolean hasCutOver(StoredMailbox mailbox, ResolvedRepair repair) {
+        return mailbox.head.undos.lastUndo() == repair.getUndo()
+                || (mailbox.hasAppliedUndo(repair.getUndo())
+                        && mailbox.getHistory().listLayoutEntries(repair.getRewindPosition()).stream()
+                                .anyMatch(entry -> entry.getVerb().getCutover().getUndo() == repair.getUndo()));
     }
 }

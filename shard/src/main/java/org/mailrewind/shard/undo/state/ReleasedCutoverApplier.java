@@ -41,7 +41,7 @@ public final class ReleasedCutoverApplier {
             }
             outcomes.add(outcome);
         }
-        CutoverApplier.addResults(transaction, totals.size(), totals);
+        CutoverApplier.addResults(transaction, UndoRows.LEGACY_SLOT, totals.size(), totals);
         return outcomes;
     }
 

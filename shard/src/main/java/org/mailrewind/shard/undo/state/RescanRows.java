@@ -1,7 +1,6 @@
 package org.mailrewind.shard.undo.state;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Repair;
@@ -38,8 +37,8 @@ public final class RescanRows {
     }
 
     /** Throws if the rescan may still get answers. A replay would take those emails as not selected. */
-    public static void checkComplete(ShardReader reader, long rescanId) {
-        UndoState state = UndoRows.readState(reader);
+    public static void checkComplete(ShardReader reader, long undo, long rescanId) {
+        UndoState state = UndoRows.findState(reader, undo);
         if (isPending(state) && getRescanId(state.getRepair()) == rescanId) {
             throw new IllegalStateException("this replica does not have every answer of rescan " + rescanId);
         }
@@ -78,7 +77,7 @@ public final class RescanRows {
     /** An email's first answer stays, and a finished rescan takes no more, so every replay sees the same answers. */
     public static void apply(RescanCommand command, ShardTransaction transaction) {
         long rescanId = command.getRescanId();
-        UndoState state = UndoRows.readState(transaction.getReader());
+        UndoState state = UndoRows.readState(transaction.getReader(), command.getSlot());
         boolean isCurrent = isPending(state) && getRescanId(state.getRepair()) == rescanId;
         switch (command.getKindCase()) {
             case SCANNED -> {
@@ -102,10 +101,11 @@ public final class RescanRows {
 
     /** Returns a command that deletes answers of an aborted, revised or expired repair, or null if there are none. */
     public static @Nullable UndoCommand planDeletion(ShardReader reader) {
-        for (long rescanId : listIds(reader, INDEX_PREFIX, Integer.MAX_VALUE)) {
+        for (long rescanId : UndoRows.listNumbers(reader, INDEX_PREFIX, Integer.MAX_VALUE)) {
             if (!isNeeded(reader, rescanId)) {
                 DeleteAnswers.Builder delete = DeleteAnswers.newBuilder()
-                        .addAllEmailIds(listIds(reader, UndoRows.appendNumber(ANSWER_PREFIX, rescanId), DELETE_COUNT));
+                        .addAllEmailIds(UndoRows.listNumbers(
+                                reader, UndoRows.appendNumber(ANSWER_PREFIX, rescanId), DELETE_COUNT));
                 return UndoCommand.newBuilder()
                         .setRescan(
                                 RescanCommand.newBuilder().setRescanId(rescanId).setDelete(delete))
@@ -122,7 +122,7 @@ public final class RescanRows {
                 return committed.getRescanEndPosition() > reader.getHorizonPosition();
             }
         }
-        return getRescanId(UndoRows.readState(reader).getRepair()) == rescanId;
+        return UndoRows.listActiveStates(reader).stream().anyMatch(state -> getRescanId(state.getRepair()) == rescanId);
     }
 
     private static void putAnswer(long rescanId, ScannedEmail scanned, ShardTransaction transaction) {
@@ -143,16 +143,6 @@ public final class RescanRows {
         if (emailIds.isEmpty()) {
             transaction.deleteRow(UndoRows.appendNumber(INDEX_PREFIX, rescanId));
         }
-    }
-
-    /** Returns the numbers that follow {@code prefix} in the first keys. */
-    private static List<Long> listIds(ShardReader reader, ByteString prefix, int maxCount) {
-        List<Long> ids = new ArrayList<>();
-        reader.visitExtensionRows(prefix, (key, _) -> {
-            ids.add(key.substring(prefix.size()).asReadOnlyByteBuffer().getLong());
-            return ids.size() < maxCount;
-        });
-        return ids;
     }
 
     private static ByteString getKey(long rescanId, long emailId) {

@@ -22,6 +22,7 @@ import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredMailbox;
 
 /** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
 public final class ShardPlan {
@@ -33,6 +34,7 @@ public final class ShardPlan {
 
     private final boolean usesShortcuts;
     private final boolean hasUserFilter;
+    private final long createdPosition;
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
     private final long lastPositionBelowLevel4;
@@ -45,6 +47,7 @@ public final class ShardPlan {
             boolean usesShortcuts,
             boolean isVerification) {
         this.usesShortcuts = usesShortcuts;
+        createdPosition = reader.getPosition();
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
         lastPositionBelowLevel4 = reader.getLastPositionBelowLevel4();
@@ -57,14 +60,18 @@ public final class ShardPlan {
     }
 
     public static ShardPlan create(ShardReader reader, UndoState state) {
-        List<ResolvedRepair> committed = UndoRows.listCommitted(reader);
         ResolvedRepair repair = state.getRepair();
         if (state.getStep() != UndoStep.UNDO_STEP_VERIFY) {
-            return new ShardPlan(reader, committed, repair, true, false);
+            return createForRepair(reader, repair);
         }
+        List<ResolvedRepair> committed = listAppliedRepairs(reader);
         // An empty repair changes nothing, so any difference that it finds is a fault.
         ResolvedRepair emptyRepair = ResolvedRepair.newBuilder()
-                .setUndo(committed.getLast().getUndo() + 1)
+                .setUndo(committed.stream()
+                                .mapToLong(ResolvedRepair::getUndo)
+                                .max()
+                                .orElse(repair.getUndo())
+                        + 1)
                 .setRewindPosition(repair.getRewindPosition())
                 .setRulesVersion(
                         RulesVersion.forFeatureLevel(reader.getFeatureLevel()).getStoredNumber())
@@ -81,12 +88,40 @@ public final class ShardPlan {
     public static ShardPlan createForRepair(ShardReader reader, ResolvedRepair repair, boolean usesShortcuts) {
         return new ShardPlan(
                 reader,
-                UndoRows.listCommitted(reader).stream()
-                        .filter(earlier -> earlier.getUndo() < repair.getUndo())
+                listAppliedRepairs(reader).stream()
+                        .filter(other -> mayPrecede(other, repair))
                         .toList(),
                 repair,
                 usesShortcuts,
                 false);
+    }
+
+    /** Returns the repairs that may have cut a mailbox over. */
+    private static List<ResolvedRepair> listAppliedRepairs(ShardReader reader) {
+        List<ResolvedRepair> repairs = UndoRows.listCommitted(reader);
+        UndoRows.listCommittingStates(reader).forEach(state -> repairs.add(state.getRepair()));
+        return repairs;
+    }
+
+    private static boolean mayPrecede(ResolvedRepair other, ResolvedRepair repair) {
+        if (other.getUndo() <= repair.getUndo()) {
+            return other.getUndo() < repair.getUndo();
+        }
+        return !repair.hasCutoverEndPosition()
+                || (other.hasCutoverEndPosition() && other.getCutoverEndPosition() < repair.getCutoverEndPosition());
+    }
+
+    /** Returns whether an undo whose commit began after this plan was created has cut {@code mailbox} over. */
+    public boolean lacksLastCutover(StoredMailbox mailbox) {
+        long undo = mailbox.head.undos.lastUndo();
+        // The number of a verification's empty repair can be that of another undo.
+        boolean isKnown = undo == getUndo() ? !replayPlan.isVerification() : repairsByUndo.containsKey(undo);
+        return undo != 0
+                && !isKnown
+                && mailbox.getVersion() > createdPosition
+                && (UndoRows.findCommitted(mailbox.getShard(), undo) != null
+                        || UndoRows.listCommittingStates(mailbox.getShard()).stream()
+                                .anyMatch(state -> state.getRepair().getUndo() == undo));
     }
 
     public ReplayPlan getReplayPlan() {

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.ShardTransaction;
@@ -18,20 +21,130 @@ import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardReader;
 
-/** The replicated rows of the undo engine. */
+/**
+ * The replicated rows of the undo engine. An undo's state and results are keyed by its <em>slot</em>, which is the undo's
+ * number. The undos that were opened below feature level 4 replace each other in {@link #LEGACY_SLOT}.
+ */
 public final class UndoRows {
+    public static final long LEGACY_SLOT = 0;
+
+    /** An ended state only answers repeated directives and suppresses delayed ones. */
+    private static final int MAX_ENDED_STATE_COUNT = 256;
+
+    private static final ByteString OPEN_STATE_PREFIX = ByteString.copyFromUtf8("O");
+    private static final ByteString COMMITTING_STATE_PREFIX = ByteString.copyFromUtf8("C");
+    private static final ByteString ENDED_STATE_PREFIX = ByteString.copyFromUtf8("E");
+
+    /** A state has the prefix of its phase, so that listing the running commits reads no other state. */
+    private static final List<ByteString> STATE_PREFIXES =
+            List.of(COMMITTING_STATE_PREFIX, OPEN_STATE_PREFIX, ENDED_STATE_PREFIX);
+
+    private static final ByteString RESULTS_PREFIX = ByteString.copyFromUtf8("R");
     private static final ByteString STATE_KEY = ByteString.copyFromUtf8("s");
     private static final ByteString RESULTS_KEY = ByteString.copyFromUtf8("r");
     private static final ByteString COMMITTED_PREFIX = ByteString.copyFromUtf8("c");
 
     private UndoRows() {}
 
-    public static UndoState readState(ShardReader reader) {
-        return parse(UndoState.parser(), reader.findExtensionRow(STATE_KEY));
+    public static long findSlot(ShardReader reader, UndoDirective directive) {
+        return directive.getIsConcurrent()
+                ? findState(reader, directive.getUndo()).getSlot()
+                : LEGACY_SLOT;
+    }
+
+    /** Returns the state in {@code slot}. Its sequence is zero if the slot is empty. */
+    public static UndoState readState(ShardReader reader, long slot) {
+        if (slot == LEGACY_SLOT) {
+            return parse(UndoState.parser(), reader.findExtensionRow(STATE_KEY));
+        }
+        for (ByteString prefix : STATE_PREFIXES) {
+            ByteString row = reader.findExtensionRow(appendNumber(prefix, slot));
+            if (row != null) {
+                return parse(UndoState.parser(), row);
+            }
+        }
+        return UndoState.newBuilder().setSlot(slot).build();
+    }
+
+    /** Returns the state of {@code undo}, in whichever slot. Its sequence is zero if the shard has none. */
+    public static UndoState findState(ShardReader reader, long undo) {
+        UndoState state = readState(reader, undo);
+        if (state.getSequence() != 0) {
+            return state;
+        }
+        UndoState legacy = readState(reader, LEGACY_SLOT);
+        return legacy.getRepair().getUndo() == undo ? legacy : state;
+    }
+
+    public static List<UndoState> listStates(ShardReader reader) {
+        return listStates(reader, STATE_PREFIXES);
+    }
+
+    /** Returns the states of the open undos and of the running verifications. */
+    public static List<UndoState> listActiveStates(ShardReader reader) {
+        return listStates(reader, List.of(COMMITTING_STATE_PREFIX, OPEN_STATE_PREFIX));
+    }
+
+    public static List<UndoState> listCommittingStates(ShardReader reader) {
+        return listStates(reader, List.of(COMMITTING_STATE_PREFIX));
+    }
+
+    private static List<UndoState> listStates(ShardReader reader, List<ByteString> prefixes) {
+        List<UndoState> states = new ArrayList<>();
+        UndoState legacy = readState(reader, LEGACY_SLOT);
+        if (legacy.getSequence() != 0 && prefixes.contains(getStatePrefix(legacy))) {
+            states.add(legacy);
+        }
+        for (ByteString prefix : prefixes) {
+            reader.visitExtensionRows(prefix, (_, row) -> states.add(parse(UndoState.parser(), row)));
+        }
+        return states;
+    }
+
+    /**
+     * Returns the undo whose commit must finish before {@code directive} can apply to {@code current}, or zero. A mailbox
+     * has one overlay, so the commits of overlapping scopes run one after the other.
+     */
+    public static long findAwaitedUndo(ShardReader reader, UndoDirective directive, UndoState current) {
+        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT || current.getStep() != UndoStep.UNDO_STEP_REPLAY) {
+            return 0;
+        }
+        return listCommittingStates(reader).stream()
+                .map(UndoState::getRepair)
+                .filter(other -> UndoScopes.overlaps(
+                        other.getScope(), current.getRepair().getScope()))
+                .mapToLong(ResolvedRepair::getUndo)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static ByteString getStatePrefix(UndoState state) {
+        return switch (state.getStep()) {
+            case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> OPEN_STATE_PREFIX;
+            case UNDO_STEP_COMMIT -> state.getDone() ? ENDED_STATE_PREFIX : COMMITTING_STATE_PREFIX;
+            case UNDO_STEP_VERIFY, UNDO_STEP_ABORT, UNRECOGNIZED ->
+                state.getDone() ? ENDED_STATE_PREFIX : OPEN_STATE_PREFIX;
+        };
     }
 
     public static void writeState(ShardTransaction transaction, UndoState state) {
-        transaction.putRow(STATE_KEY, state.toByteString());
+        if (state.getSlot() == LEGACY_SLOT) {
+            transaction.putRow(STATE_KEY, state.toByteString());
+            return;
+        }
+        STATE_PREFIXES.forEach(prefix -> transaction.deleteRow(appendNumber(prefix, state.getSlot())));
+        if (getStatePrefix(state).equals(ENDED_STATE_PREFIX)) {
+            deleteOldestEndedStates(transaction);
+        }
+        transaction.putRow(appendNumber(getStatePrefix(state), state.getSlot()), state.toByteString());
+    }
+
+    private static void deleteOldestEndedStates(ShardTransaction transaction) {
+        List<Long> slots = listNumbers(transaction.getReader(), ENDED_STATE_PREFIX, Integer.MAX_VALUE);
+        for (long slot : slots.subList(0, Math.max(0, slots.size() - MAX_ENDED_STATE_COUNT))) {
+            transaction.deleteRow(appendNumber(ENDED_STATE_PREFIX, slot));
+            transaction.deleteRow(getResultsKey(slot));
+        }
     }
 
     /** Returns the mailboxes that stay on their old timeline, unless they are cut over already. */
@@ -41,12 +154,16 @@ public final class UndoRows {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    public static StepResults readResults(ShardReader reader) {
-        return parse(StepResults.parser(), reader.findExtensionRow(RESULTS_KEY));
+    public static StepResults readResults(ShardReader reader, long slot) {
+        return parse(StepResults.parser(), reader.findExtensionRow(getResultsKey(slot)));
     }
 
-    public static void writeResults(ShardTransaction transaction, StepResults results) {
-        transaction.putRow(RESULTS_KEY, results.toByteString());
+    public static void writeResults(ShardTransaction transaction, long slot, StepResults results) {
+        transaction.putRow(getResultsKey(slot), results.toByteString());
+    }
+
+    private static ByteString getResultsKey(long slot) {
+        return slot == LEGACY_SLOT ? RESULTS_KEY : appendNumber(RESULTS_PREFIX, slot);
     }
 
     public static @Nullable ResolvedRepair findCommitted(ShardReader reader, long undo) {
@@ -94,5 +211,15 @@ public final class UndoRows {
     static ByteString appendNumber(ByteString prefix, long number) {
         return prefix.concat(ByteString.copyFrom(
                 ByteBuffer.allocate(Long.BYTES).putLong(number).flip()));
+    }
+
+    /** Returns the numbers that follow {@code prefix} in the first keys. */
+    static List<Long> listNumbers(ShardReader reader, ByteString prefix, int maxCount) {
+        List<Long> ids = new ArrayList<>();
+        reader.visitExtensionRows(prefix, (key, _) -> {
+            ids.add(key.substring(prefix.size()).asReadOnlyByteBuffer().getLong());
+            return ids.size() < maxCount;
+        });
+        return ids;
     }
 }

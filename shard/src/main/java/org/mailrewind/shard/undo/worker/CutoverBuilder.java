@@ -20,12 +20,14 @@ public final class CutoverBuilder {
     private boolean isSinglePart;
     private boolean isPublished;
 
-    /** @param maxInlineChangeCount a cutover with more changes is staged */
-    public CutoverBuilder(long undo, MailboxReplayer replayer, int maxInlineChangeCount) {
+    /**
+     * @param firstOpenUndo the lowest undo that can still cut a mailbox over
+     * @param maxInlineChangeCount a cutover with more changes is staged
+     */
+    public CutoverBuilder(long undo, long firstOpenUndo, MailboxReplayer replayer, int maxInlineChangeCount) {
         this.undo = undo;
         this.replayer = replayer;
-        // A shard has one open undo at a time.
-        parts = new PartBuilder(maxInlineChangeCount, undo);
+        parts = new PartBuilder(maxInlineChangeCount, firstOpenUndo);
     }
 
     /** Returns whether the commit of {@code undo} has nothing left to do for the mailbox. */

@@ -1,6 +1,8 @@
 package org.mailrewind.shard.undo.worker;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ public final class FollowerWorker {
 
     private final ShardContext shard;
     private final UndoResources resources;
-    private @Nullable Session session;
+    private final Map<Long, Session> sessionsBySlot = new HashMap<>();
     private boolean closed;
 
     public FollowerWorker(ShardContext shard, UndoResources resources) {
@@ -47,16 +49,21 @@ public final class FollowerWorker {
 
     /** Frees the kept replays unless the undo can still use them in {@code state}. */
     public synchronized void releaseUnused(UndoState state) {
+        Session session = sessionsBySlot.get(state.getSlot());
         if (session != null && !session.cache().isUsableIn(state)) {
-            release();
+            releaseSession(state.getSlot());
         }
     }
 
     public synchronized void release() {
+        List.copyOf(sessionsBySlot.keySet()).forEach(this::releaseSession);
+    }
+
+    private void releaseSession(long slot) {
+        Session session = sessionsBySlot.remove(slot);
         if (session != null) {
             session.stopped().set(true);
             session.cache().close();
-            session = null;
         }
     }
 
@@ -67,7 +74,7 @@ public final class FollowerWorker {
 
     private FollowerResult runTask(FollowerTask task) {
         try (ShardView view = shard.openView()) {
-            UndoState state = UndoRows.readState(view);
+            UndoState state = UndoRows.readState(view, task.getSlot());
             Session current = state.getStepId() == task.getStepId() && !state.getDone() && !RescanRows.isPending(state)
                     ? openSession(task.getTerm(), state, view)
                     : null;
@@ -83,7 +90,7 @@ public final class FollowerWorker {
     }
 
     private synchronized @Nullable Session openSession(long term, UndoState state, ShardView view) {
-        Session previous = session;
+        Session previous = sessionsBySlot.get(state.getSlot());
         if (closed || (previous != null && term < previous.term())) {
             return null;
         }
@@ -95,13 +102,14 @@ public final class FollowerWorker {
             previous.stopped().set(true);
             cache = previous.cache();
         } else {
-            release();
+            releaseSession(state.getSlot());
             cache = new ReplayCache(state.getRepair());
         }
         AtomicBoolean stopped = new AtomicBoolean();
         StepWorker worker = new StepWorker(shard, resources, state, ShardPlan.create(view, state), cache, stopped::get);
         worker.setSkippedIds(UndoRows.listSkippedIds(state));
-        session = new Session(term, state.getStepId(), cache, worker, stopped);
+        Session session = new Session(term, state.getStepId(), cache, worker, stopped);
+        sessionsBySlot.put(state.getSlot(), session);
         return session;
     }
 }

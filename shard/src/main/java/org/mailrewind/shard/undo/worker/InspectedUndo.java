@@ -18,7 +18,7 @@ import org.mailrewind.store.StoredMailbox;
 record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, ShardPlan plan) {
     /** @throws RefusedException if the shard does not have the undo's history */
     static InspectedUndo read(ShardView view, long undo) {
-        UndoState state = UndoRows.readState(view);
+        UndoState state = UndoRows.findState(view, undo);
         ResolvedRepair committed = UndoRows.findCommitted(view, undo);
         boolean isOpen =
                 committed == null && state.getRepair().getUndo() == undo && state.getStep() != UndoStep.UNDO_STEP_ABORT;

@@ -62,6 +62,7 @@ public final class MailboxReplayer {
     private final PlanFilter oldFilter;
     private final PlanFilter newFilter;
     private final boolean hasCutoverInWindow;
+    private final long initialCutover;
 
     private final Set<String> matchedClients = new TreeSet<>();
 
@@ -84,11 +85,12 @@ public final class MailboxReplayer {
 
     public MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
         if (plan.getReplayPlan().getOpenRepair().rescanRange() != null) {
-            RescanRows.checkComplete(mailbox.getShard(), plan.getRescanId(plan.getUndo()));
+            RescanRows.checkComplete(mailbox.getShard(), plan.getUndo(), plan.getRescanId(plan.getUndo()));
         }
         this.plan = plan;
         this.id = mailbox.getId();
         this.address = address;
+        this.initialCutover = mailbox.getLastCutover();
         List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
         this.oldFilter = new PlanFilter(plan);
         this.newFilter = new PlanFilter(plan);
@@ -201,6 +203,11 @@ public final class MailboxReplayer {
         return hasCutoverInWindow || !newFilter.repairedIds.isEmpty()
                 ? newFilter.repairedIds.listCorrections(mailbox, plan.getUndo())
                 : List.of();
+    }
+
+    /** Returns whether another undo has cut {@code mailbox} over since this replay began, so that it must begin again. */
+    boolean isOutdated(StoredMailbox mailbox) {
+        return mailbox.getLastCutover() != initialCutover && !mailbox.hasAppliedUndo(plan.getUndo());
     }
 
     MailboxReplay getReplay() {

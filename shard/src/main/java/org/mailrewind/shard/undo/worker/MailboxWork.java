@@ -14,9 +14,9 @@ final class MailboxWork implements AutoCloseable {
         this.lease = lease;
     }
 
-    CutoverBuilder getBuilder(long undo, UndoOptions options) {
+    CutoverBuilder getBuilder(long undo, long firstOpenUndo, UndoOptions options) {
         if (builder == null) {
-            builder = new CutoverBuilder(undo, replayer, options.maxInlineChangeCount());
+            builder = new CutoverBuilder(undo, firstOpenUndo, replayer, options.maxInlineChangeCount());
         }
         return builder;
     }

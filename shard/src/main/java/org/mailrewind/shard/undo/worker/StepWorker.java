@@ -67,6 +67,9 @@ public final class StepWorker {
     private final BooleanSupplier isStopped;
     private volatile Set<MailboxId> skippedIds = Set.of();
 
+    /** Replaces {@link #plan} for the mailboxes that other undos cut over during the step. */
+    private volatile ShardPlan latestPlan;
+
     public StepWorker(
             ShardContext shard,
             UndoResources resources,
@@ -78,6 +81,7 @@ public final class StepWorker {
         this.resources = resources;
         this.state = state;
         this.plan = plan;
+        latestPlan = plan;
         this.cache = cache;
         this.isStopped = isStopped;
     }
@@ -213,7 +217,10 @@ public final class StepWorker {
             MailboxWork work = openWork(mailbox);
             long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes();
             long previousVerbCount = work.replayer.getVerbCount();
-            CutoverBuilder builder = work.getBuilder(plan.getUndo(), resources.options());
+            CutoverBuilder builder = work.getBuilder(
+                    plan.getUndo(),
+                    state.hasFirstOpenUndo() ? state.getFirstOpenUndo() : plan.getUndo(),
+                    resources.options());
             CutoverPart part = builder.buildNextPart(mailbox, shard.getTimeMs(), () -> checkProgress(work, maxBytes));
             resources.replayedVerbs().increment((double) (work.replayer.getVerbCount() - previousVerbCount));
             if (mode != Mode.FOLLOWER) {
@@ -230,7 +237,8 @@ public final class StepWorker {
         /** Returns the cached work, or a new one. A follower that was rebuilt can be behind the replay that it kept. */
         private MailboxWork openWork(StoredMailbox mailbox) {
             if (ownedWork != null) {
-                if (ownedWork.replayer.getVersion() <= mailbox.getVersion()) {
+                if (ownedWork.replayer.getVersion() <= mailbox.getVersion()
+                        && !ownedWork.replayer.isOutdated(mailbox)) {
                     return ownedWork;
                 }
                 ownedWork.close();
@@ -243,9 +251,21 @@ public final class StepWorker {
             Address address = new Address(
                     Objects.requireNonNull(accounts.get(mailbox.getId())).address());
             ownedWork = new MailboxWork(
-                    new MailboxReplayer(plan, address, mailbox),
+                    new MailboxReplayer(selectPlan(mailbox), address, mailbox),
                     resources.memory().openLease());
             return ownedWork;
+        }
+
+        private ShardPlan selectPlan(StoredMailbox mailbox) {
+            if (!plan.lacksLastCutover(mailbox)) {
+                return plan;
+            }
+            ShardPlan selected = latestPlan;
+            if (selected.lacksLastCutover(mailbox)) {
+                selected = ShardPlan.create(view, state);
+                latestPlan = selected;
+            }
+            return selected;
         }
 
         private void keepWork(MailboxWork work) {

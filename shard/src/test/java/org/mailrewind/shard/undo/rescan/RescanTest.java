@@ -317,7 +317,8 @@ class RescanTest {
         List<List<Selection.Delivery>> groups = new ArrayList<>();
         try (ShardView view = context.openView()) {
             for (long startHash = 0; startHash < Selection.HASH_LIMIT; ) {
-                Selection pass = new Selection(UndoRows.readState(view), startHash, 7).read(context, () -> false);
+                Selection pass = new Selection(UndoRows.findState(view, directive.getUndo()), startHash, 7)
+                        .read(context, () -> false);
                 assertThat(pass.getGroups()).hasSizeLessThanOrEqualTo(3);
                 groups.addAll(pass.getGroups());
                 pass.listExclusions().forEach(exclusion -> excludedIds.addAll(exclusion.getEmailIdsList()));
