@@ -365,6 +365,7 @@ paths:
       parameters:
         - {name: mailbox, in: query, schema: {type: string}}
         - {name: domain, in: query, schema: {type: string}}
+        - {name: id, in: query, schema: {type: string}, description: "The undo. Default: the only one that awaits its commit."}
         - {name: follow_up, in: query, schema: {type: boolean}}
       responses:
         "200":

@@ -13,6 +13,8 @@ import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.NoticeCommands;
+import org.mailrewind.coordinator.state.States;
+import org.mailrewind.coordinator.state.UndoConflicts;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.WordingLayers;
@@ -33,7 +35,7 @@ final class NoticePreview {
 
     static JsonNode render(Backend backend, Request request) throws InterruptedException {
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_NOTICES));
-        Undo undo = state.getUndosList().stream().findFirst().orElse(Undo.getDefaultInstance());
+        Undo undo = selectUndo(state, request);
         Optional<String> mailbox =
                 request.findParameter("mailbox").map(text -> MailboxRoutes.resolveAddress(backend, text));
         Optional<String> domain = request.findParameter("domain").map(Arguments::parseDomain);
@@ -70,6 +72,22 @@ final class NoticePreview {
                 .put("to", recipient.value())
                 .put("subject", header.findText("Subject"))
                 .put("text", renderer.renderText().replace("\r", ""));
+    }
+
+    /** With several undos and no {@code id}, an example has no undo's wording. */
+    private static Undo selectUndo(CoordinatorState state, Request request) {
+        Optional<Long> id = request.findParameter("id").map(UndoRoutes::parseUndoId);
+        if (id.isPresent()) {
+            return States.findUndo(state, id.get())
+                    .orElseThrow(() -> new ApiException(
+                            ApiException.Code.CONFLICT,
+                            "undo " + Names.formatUndo(id.get()) + " does not await its commit; see `undo list`"));
+        }
+        if (request.findParameter("mailbox").isPresent()) {
+            UndoConflicts.checkUnambiguous(
+                    state.getUndosList().stream().map(Undo::getId).toList());
+        }
+        return state.getUndosCount() == 1 ? state.getUndos(0) : Undo.getDefaultInstance();
     }
 
     private static NoticeRoot fetchRoot(Backend backend, Undo undo, String address) {

@@ -8,6 +8,7 @@ import { renderConnectionNotice } from "./connection.js";
 import { a, button, createRegion, div, h1, header, img, input, main, nav, p, setContents, span } from "./dom.js";
 import { synchronizeDraft } from "./draft.js";
 import { getOpenUndo, startPolling, state, watchState } from "./monitor.js";
+import { renderOpenUndos } from "./open-undos.js";
 import { renderUndoBadge } from "./undo-status.js";
 import { renderAuditView } from "./view-audit.js";
 import { renderClusterBadge, renderClusterView } from "./view-cluster.js";
@@ -120,6 +121,7 @@ function renderStatusBar(identity, signal) {
       ),
     ),
     renderConnectionNotice(signal),
+    renderOpenUndos(signal),
   ];
 }
 

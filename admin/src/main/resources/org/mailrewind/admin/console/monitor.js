@@ -2,7 +2,7 @@
 // same undo.
 
 /** @import { Cluster, Latency, Undo } from "./types.js" */
-import { getJson, postJson, waitFor } from "./api.js";
+import { ApiError, getJson, postJson, waitFor } from "./api.js";
 import { setClusterTime } from "./clock.js";
 
 const UNDO_INTERVAL_MS = 1_000;
@@ -10,12 +10,17 @@ const CLUSTER_INTERVAL_MS = 2_000;
 /** Short, so that an unresponsive node shows soon. GET /undo waits longer, for a coordinator election. */
 const CLUSTER_TIMEOUT_MS = 10_000;
 export const LATENCY_WINDOW_MS = 120_000;
+/** The selection that shows no undo, so that the operator can draft one beside the open ones. */
+export const NEW_UNDO = "new";
+const SELECTION_KEY = "selectedUndo";
 
 export const state = {
   /** @type {Undo | null | undefined} null if there has been no undo, undefined until the first response */
   undo: undefined,
   /** @type {Undo | null} while `undo` is aborted, the latest committed undo */
   committedUndo: null,
+  /** @type {string[]} the ids of all open undos, oldest first */
+  openUndoIds: [],
   /** @type {Cluster | undefined} */
   cluster: undefined,
   /** When `cluster` arrived. */
@@ -91,13 +96,51 @@ async function fetchCommittedUndo(abortedId) {
 
 async function refreshUndo() {
   const expectedActionCount = actionCount;
-  /** @type {Undo | {id: null, state: null}} */
-  const undo = await getJson("/undo");
+  const selection = sessionStorage.getItem(SELECTION_KEY);
+  /** @type {Undo | {id: null, state: null, open_undos?: string[]}} */
+  const undo = await getJson("/undo", selection && selection !== NEW_UNDO ? { id: selection } : {}).catch((error) => {
+    if (error instanceof ApiError && error.status === 404) {
+      sessionStorage.removeItem(SELECTION_KEY);
+    }
+    throw error;
+  });
   const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo(undo.id) : null;
   if (actionCount === expectedActionCount) {
-    state.undo = undo.id === null ? null : undo;
+    state.undo = undo.id === null || selection === NEW_UNDO ? null : undo;
     state.committedUndo = committedUndo;
+    state.openUndoIds = undo.open_undos ?? [];
+    if (selection === null && undo.id !== null) {
+      updateSelection(undo);
+    }
   }
+}
+
+/**
+ * Stays with `undo` if another is open, which would otherwise replace it when it ends.
+ *
+ * @param {Undo} undo
+ */
+function updateSelection(undo) {
+  if (undo.open_undos?.some((id) => id !== undo.id)) {
+    sessionStorage.setItem(SELECTION_KEY, undo.id);
+  } else if (undo.open_undos?.length) {
+    sessionStorage.removeItem(SELECTION_KEY);
+  }
+}
+
+/**
+ * Makes every view show another undo.
+ *
+ * @param {string} selection an undo's id, or {@link NEW_UNDO}
+ */
+export async function selectUndo(selection) {
+  sessionStorage.setItem(SELECTION_KEY, selection);
+  actionCount++;
+  state.errors.undo = await refreshUndo().then(
+    () => null,
+    (error) => error,
+  );
+  publishChange();
 }
 
 async function refreshCluster() {
@@ -151,6 +194,10 @@ export async function changeUndo(action, undo, body = {}) {
   /** @type {Undo} */
   const changed = await postJson(`/undo/${action}${undo ? `?id=${undo.id}` : ""}`, body);
   state[action === "verify" && changed.id !== state.undo?.id ? "committedUndo" : "undo"] = changed;
+  if (undo === null) {
+    sessionStorage.setItem(SELECTION_KEY, changed.id);
+    updateSelection(changed);
+  }
   actionCount++;
   publishChange();
   return changed;

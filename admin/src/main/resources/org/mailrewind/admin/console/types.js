@@ -76,7 +76,7 @@
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
  *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
- *   verification: Verification | null, rescan: Rescan | null}} Undo
+ *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[]}} Undo
  */
 
 /** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */

@@ -26,11 +26,14 @@ import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status
 import { renderVerdictChanges } from "./verdicts.js";
 import { renderNoticePreview } from "./view-notice.js";
 
-/** @param {string} mailbox */
-function renderOwnNotice(mailbox) {
+/**
+ * @param {string} id the undo
+ * @param {string} mailbox
+ */
+function renderOwnNotice(id, mailbox) {
   const loader = createLoader();
   return details(
-    { ontoggle: () => void loader.load(() => renderNoticePreview({ mailbox })) },
+    { ontoggle: () => void loader.load(() => renderNoticePreview({ id, mailbox })) },
     disclosureTitle({}, "The notice that this user will get"),
     loader.element,
   );
@@ -64,7 +67,7 @@ function renderMailboxes(undo, report, parameters) {
         "stack",
         renderInspection(result, report.most_changed.find(({ address }) => address === result.mailbox)?.changes),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
-        undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(mailbox),
+        undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(undo.id, mailbox),
       );
     });
   }

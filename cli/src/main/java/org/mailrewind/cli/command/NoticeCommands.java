@@ -70,7 +70,7 @@ final class NoticeCommands extends BaseCommand {
         printResult(getClient().delete(scope.addTo(Resource.of("notice"))), "The wording is removed.");
     }
 
-    @Command(name = "list", description = "List the wordings of the cluster, the domains and the open undo.")
+    @Command(name = "list", description = "List the wordings of the cluster, the domains and the open undos.")
     void listWordings() throws IOException, InterruptedException {
         printResult(
                 getClient().get(Resource.of("notice")),
@@ -97,9 +97,16 @@ final class NoticeCommands extends BaseCommand {
             @Option(names = "--domain", paramLabel = "DOMAIN", description = "Show an example for this domain's users.")
                     @Nullable
                     String domain,
+            @Option(
+                            names = "--id",
+                            paramLabel = "ID",
+                            description = "The undo. Default: the only one that awaits its commit.")
+                    @Nullable
+                    String id,
             @Option(names = "--follow-up", description = "Use the wording of a follow-up notice.") boolean isFollowUp)
             throws IOException, InterruptedException {
         Resource preview = Resource.of("notice", "preview")
+                .with("id", id)
                 .with("mailbox", mailbox)
                 .with("domain", domain)
                 .with("follow_up", isFollowUp);

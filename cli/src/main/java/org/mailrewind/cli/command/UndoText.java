@@ -210,6 +210,14 @@ final class UndoText {
     }
 
     private static String describeNextStep(JsonNode undo) {
+        String step = describeNextCommands(undo);
+        return step.isEmpty() || undo.path("open_undos").size() < 2
+                ? step
+                : step + " Several undos are open, so add `--id "
+                        + undo.path("id").asText() + "`.";
+    }
+
+    private static String describeNextCommands(JsonNode undo) {
         if (undo.path("paused").asBoolean()) {
             return "\nNext: `undo resume`.";
         }

@@ -213,9 +213,8 @@ final class Leadership {
                     .getOperationsBuilderList()
                     .forEach(operation -> operation.setRewindTimeMs(order.getRewindTimeMs(operation)));
         }
-        int lastIndex = selection.getUndosCount() - 1;
-        if (lastIndex >= 0) {
-            selection.setUndos(lastIndex, tasks.addProgress(selection.getUndos(lastIndex)));
+        for (int index = 0; index < selection.getUndosCount(); index++) {
+            selection.setUndos(index, tasks.addProgress(selection.getUndos(index)));
         }
         return CoordinatorResponse.newBuilder()
                 .setState(selection.setTimeMs(environment.scheduler().getTimeMs()))

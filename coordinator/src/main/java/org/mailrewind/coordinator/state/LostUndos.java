@@ -202,23 +202,39 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
                 .setError(LOSS);
     }
 
-    /**
-     * Below feature level 4 one undo runs at a time, so a shard's later step of {@code adopted} shows that any other has ended. A shard does not log
-     * the repeat of a finished commit, so it then needs that undo's abort.
-     */
+    /** A shard does not log the repeat of a finished commit, so it then needs the abort of an undo that has ended. */
     private void replaceUndo(Undo adopted) {
         Stream<Undo> others = state.getUndosList().stream()
                 .filter(undo -> undo.getId() != adopted.getId())
-                .map(undo -> UndoTransitions.isRevisable(undo.getState())
-                                && !States.allowsConcurrentUndos(state)
-                                && (undo.getId() < adopted.getId() || adopted.getStepPending())
-                        ? abort(undo.toBuilder())
-                                .setStepPending(adopted.getState() == UndoState.UNDO_STATE_COMMITTING)
-                                .build()
+                .map(undo -> UndoTransitions.isRevisable(undo.getState()) && isEndedBy(adopted, undo)
+                        ? abortForAdoption(undo, adopted)
                         : undo);
         List<Undo> undos = Stream.concat(others, Stream.of(adopted))
                 .sorted(Comparator.comparingLong(Undo::getId))
                 .toList();
+        List<Long> revisableIds = NoticeCommands.listRevisableUndos(state).stream()
+                .map(Undo::getId)
+                .toList();
         UndoCommands.removeOldestUndo(state.clearUndos().addAllUndos(undos));
+        if (States.allowsConcurrentUndos(state)) {
+            // The shards have the present sequence of an undo that was just aborted, and would ignore its abort.
+            changeUndos(
+                    undo -> revisableIds.contains(undo.getId()) && undo.getState() == UndoState.UNDO_STATE_ABORTED,
+                    undo -> undo.setSequence(getNextSequence(0)));
+        }
+    }
+
+    /** Below feature level 4 one undo runs at a time. From then on, only a commit of the same deliveries excludes another. */
+    private boolean isEndedBy(Undo adopted, Undo other) {
+        return States.allowsConcurrentUndos(state)
+                ? adopted.getState() == UndoState.UNDO_STATE_COMMITTING
+                        && UndoConflicts.shareDeliveries(state, adopted, other)
+                : other.getId() < adopted.getId() || adopted.getStepPending();
+    }
+
+    private Undo abortForAdoption(Undo undo, Undo adopted) {
+        return abort(undo.toBuilder())
+                .setStepPending(adopted.getState() == UndoState.UNDO_STATE_COMMITTING)
+                .build();
     }
 }

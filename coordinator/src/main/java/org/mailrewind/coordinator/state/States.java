@@ -76,7 +76,9 @@ public final class States {
     /** Returns the undos whose directives the shards must finish now. Below feature level 4, they take turns. */
     public static List<Undo> listPendingUndos(CoordinatorStateOrBuilder state) {
         if (allowsConcurrentUndos(state)) {
-            return state.getUndosList().stream().filter(Undo::getStepPending).toList();
+            return state.getUndosList().stream()
+                    .filter(undo -> undo.getStepPending() && !awaitsRevertedCommit(state, undo))
+                    .toList();
         }
         long currentId = findCurrentUndo(state).map(Undo::getId).orElse(0L);
         return state.getUndosList().stream()
@@ -84,6 +86,13 @@ public final class States {
                 .min(Comparator.comparingLong(Undo::getSequence))
                 .stream()
                 .toList();
+    }
+
+    /** Returns whether {@code undo} reverts a commit that was adopted from one shard and is unfinished on others. */
+    private static boolean awaitsRevertedCommit(CoordinatorStateOrBuilder state, Undo undo) {
+        return undo.getRepair().getRevertedUndosList().stream()
+                .flatMap(id -> findUndo(state, id).stream())
+                .anyMatch(reverted -> reverted.getState() == UndoState.UNDO_STATE_COMMITTING);
     }
 
     /** Returns whether the abort of {@code undo} waits for an adopted commit, whose end gives it a new sequence. */

@@ -9,6 +9,7 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
+import org.mailrewind.coordinator.proto.UndoState;
 
 /** Refuses the requests that other open undos make impossible or ambiguous. */
 public final class UndoConflicts {
@@ -43,20 +44,31 @@ public final class UndoConflicts {
 
     /** Refuses {@code undo} if another open undo may give verdicts to the same deliveries, so that one preview would be wrong. */
     static void checkVerdictsDisjoint(CoordinatorStateOrBuilder state, UndoOrBuilder undo) {
-        if (!States.allowsConcurrentUndos(state) || !changesVerdicts(state, undo.getRepair())) {
+        if (!States.allowsConcurrentUndos(state)) {
             return;
         }
-        for (Undo other : States.listOpenUndos(state)) {
-            if (other.getId() != undo.getId()
-                    && changesVerdicts(state, other.getRepair())
-                    && UndoScopes.overlaps(undo.getScope(), other.getScope())
-                    && !haveDisjointRanges(state, undo, other)) {
+        for (Undo other : state.getUndosList()) {
+            boolean isOpen = UndoTransitions.isOpen(other.getState());
+            // The highest undo decides a delivery, so a revision could not override a later undo's commit.
+            boolean takesPrecedence =
+                    other.getId() > undo.getId() && other.getState() == UndoState.UNDO_STATE_COMMITTED;
+            if (other.getId() != undo.getId() && (isOpen || takesPrecedence) && shareDeliveries(state, undo, other)) {
                 String name = Names.formatUndo(other.getId());
                 throw Refusals.createConflict("undo " + name + " is " + Names.formatState(other.getState())
-                        + ", and gives verdicts to the same deliveries. Choose a scope or a range that excludes them, or, with `--id "
-                        + name + "`, " + UndoTransitions.describeNextStep(other));
+                        + ", and gives verdicts to the same deliveries. Choose a scope or a range that excludes them, or"
+                        + (isOpen
+                                ? ", with `--id " + name + "`, " + UndoTransitions.describeNextStep(other)
+                                : " start a new undo, whose verdicts then replace those of " + name));
             }
         }
+    }
+
+    /** Returns whether both undos may give a verdict to one delivery. */
+    static boolean shareDeliveries(CoordinatorStateOrBuilder state, UndoOrBuilder first, Undo second) {
+        return changesVerdicts(state, first.getRepair())
+                && changesVerdicts(state, second.getRepair())
+                && UndoScopes.overlaps(first.getScope(), second.getScope())
+                && !haveDisjointRanges(state, first, second);
     }
 
     private static boolean haveDisjointRanges(CoordinatorStateOrBuilder state, UndoOrBuilder first, Undo second) {
@@ -77,7 +89,7 @@ public final class UndoConflicts {
     }
 
     private static boolean givesVerdicts(Repair repair) {
-        return repair.hasFilterSource() || repair.hasRescan();
+        return repair.hasFilterSource() || repair.hasRescan() || repair.hasUserFilterSource();
     }
 
     private static boolean revertsVerdicts(CoordinatorStateOrBuilder state, Repair repair) {

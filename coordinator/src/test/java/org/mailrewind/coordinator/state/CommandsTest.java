@@ -24,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.FilterScript;
-import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
@@ -40,7 +39,6 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.FilterForecast;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeDescription;
-import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.Origin;
@@ -56,22 +54,10 @@ import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.model.proto.RepairKind;
 import org.mailrewind.raft.fence.Epochs;
 
-class CommandsTest {
-    private static final Point START = Point.newBuilder().setTimeMs(1_000).build();
-    private static final Repair FILTER_REPAIR =
-            Repair.newBuilder().setFilterSource("keep;").build();
-    private static final StepSummary BLOCKED = StepSummary.newBuilder()
-            .addBlockedShards(1)
-            .addErrors(MailboxError.newBuilder().setAddress("a@example.com").setMessage("unreadable"))
-            .build();
-
+class CommandsTest extends CommandsFixture {
     private static final StepSummary OVERSIZED = BLOCKED.toBuilder()
             .setErrors(0, BLOCKED.getErrors(0).toBuilder().setOversized(true))
             .build();
-
-    private CoordinatorState state = CoordinatorState.getDefaultInstance();
-    private long timeMs = 10_000;
-    private String actor = "alice";
 
     @ParameterizedTest
     @CsvSource({
@@ -763,7 +749,7 @@ class CommandsTest {
         "2, COMMIT, aborted committing"
     })
     void recoveredCoordinatorAdoptsTheLaterStepOfAShard(long id, String step, String expectedStates) {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
         endAllSteps();
         UndoDirective lost = UndoDirective.newBuilder()
@@ -786,7 +772,7 @@ class CommandsTest {
 
     @Test
     void adoptedCommitsAreRepeatedInOrder() {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         UndoDirective.Builder commit = UndoDirective.newBuilder().setStep(UndoStep.UNDO_STEP_COMMIT);
         CatchUpStatus status = CatchUpStatus.newBuilder()
                 .addUndos(commit.setUndo(1))
@@ -804,7 +790,7 @@ class CommandsTest {
 
     @Test
     void laterAdoptedCommitWaitsForTheRetryOfAFailedOne() {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         adoptDirectives(createLostCommit(1), createLostCommit(2));
         endPendingStep(BLOCKED);
 
@@ -846,7 +832,7 @@ class CommandsTest {
 
     @Test
     void adoptedCommitReplacesAnUnfinishedVerification() {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
         submit(createChange(UNDO_ACTION_VERIFY));
         adoptDirectives(createLostCommit(2).setSequence(timeMs + 50));
@@ -869,7 +855,7 @@ class CommandsTest {
     @ParameterizedTest
     @CsvSource({"1", "20000"})
     void abortByAnAdoptionIsSentAfterTheAdoptedCommit(long adoptedId) {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         state = state.toBuilder().setNumberFloor(10_000).build();
         long abortedId = submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
         adoptDirectives(createLostCommit(adoptedId));
@@ -1008,16 +994,6 @@ class CommandsTest {
                                 .setRecoveryEpoch(filterEpoch))));
     }
 
-    private static UndoDirective.Builder createLostCommit(long undo) {
-        return UndoDirective.newBuilder().setUndo(undo).setStep(UndoStep.UNDO_STEP_COMMIT);
-    }
-
-    private void adoptDirectives(UndoDirective.Builder... directives) {
-        CatchUpStatus.Builder status = CatchUpStatus.newBuilder();
-        List.of(directives).forEach(status::addUndos);
-        submit(Command.newBuilder().setAdoptFromShard(status));
-    }
-
     private void endPendingStep(StepSummary summary) {
         long sequence = States.listPendingUndos(state).getFirst().getSequence();
         submit(Command.newBuilder()
@@ -1112,7 +1088,7 @@ class CommandsTest {
     @ParameterizedTest
     @CsvSource({"1, true", "2, false"})
     void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(long recoveryEpoch, boolean isPaused) {
-        bootstrapCluster();
+        bootstrapLevel3Cluster();
         Command.Builder adoption = Command.newBuilder()
                 .setAdoptFromShard(
                         CatchUpStatus.newBuilder().addUndos(createLostCommit(1)).addUndos(createLostCommit(2)));
@@ -1241,23 +1217,6 @@ class CommandsTest {
         return forecast;
     }
 
-    /** Raises the state to the latest feature level. */
-    private void bootstrapCluster() {
-        NodeDescription node = NodeDescription.newBuilder()
-                .setName("n1")
-                .setRpcAddress("host:1")
-                .build();
-        submit(Command.newBuilder().setBootstrap(InitialTopology.create(List.of(node), 1)));
-    }
-
-    private CoordinatorResponse send(Command.Builder command) {
-        timeMs += 100;
-        command.getOriginBuilder().setTimeMs(timeMs).setActor(actor);
-        Commands.Outcome outcome = Commands.apply(state, command.build());
-        state = outcome.state();
-        return outcome.response();
-    }
-
     @Test
     void onlyACommitCarriesTheWordingThatFitsItsRepair() {
         state = state.toBuilder()
@@ -1293,25 +1252,6 @@ class CommandsTest {
                 .contains("must not exceed");
     }
 
-    private long submit(Command.Builder command) {
-        CoordinatorResponse response = send(command);
-        assertThat(response.getFailure().getMessage()).isEmpty();
-        return response.getId();
-    }
-
-    private String getRefusal(Command.Builder command) {
-        CoordinatorState before = state;
-        String message = send(command).getFailure().getMessage();
-        assertThat(state).isEqualTo(before);
-        return message;
-    }
-
-    private void runUndo(Command.Builder opening) {
-        submit(opening);
-        endAllSteps();
-        assertThat(getStateName()).isEqualTo("committed");
-    }
-
     private void revertUndo(long id) {
         runUndo(createOpening(
                 UNDO_GOAL_COMMIT,
@@ -1325,50 +1265,9 @@ class CommandsTest {
                 .build();
     }
 
-    private void endAllSteps() {
-        while (getUndo().getStepPending()) {
-            endStep();
-        }
-    }
-
-    private void endStep() {
-        endStep(StepSummary.getDefaultInstance());
-    }
-
-    private void endStep(StepSummary summary) {
-        submit(Command.newBuilder()
-                .setStepEnded(StepResult.newBuilder()
-                        .setSequence(getUndo().getSequence())
-                        .setSummary(summary)));
-    }
-
-    private Undo getUndo() {
-        return state.getUndosList().getLast();
-    }
-
-    private String getStateName() {
-        return Names.formatState(getUndo().getState());
-    }
-
-    private UndoDirective createDirective() {
-        return UndoDirectives.create(getUndo(), state);
-    }
-
-    private static Command.Builder createOpening(UndoGoal goal, Point point, Repair repair) {
-        return Command.newBuilder()
-                .setOpenUndo(OpenUndo.newBuilder()
-                        .setGoal(goal)
-                        .setRewindPoint(point)
-                        .setRepair(repair));
-    }
-
     private static Command.Builder createCommit(long repairRevision) {
         Command.Builder command = createChange(UndoAction.UNDO_ACTION_COMMIT);
         command.getChangeUndoBuilder().setRepairRevision(repairRevision);
         return command;
-    }
-
-    private static Command.Builder createChange(UndoAction action) {
-        return Command.newBuilder().setChangeUndo(ChangeUndo.newBuilder().setAction(action));
     }
 }

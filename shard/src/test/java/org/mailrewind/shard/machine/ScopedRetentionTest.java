@@ -86,7 +86,7 @@ class ScopedRetentionTest extends ShardFixture {
     private UndoState applyStep(UndoStep step) {
         directive.setStep(step).setSequence(directive.getSequence() + 1);
         shard.execute(transaction -> DirectiveApplier.applyDirective(directive.build(), transaction));
-        return shard.read(UndoRows::readState);
+        return shard.read(view -> UndoRows.readState(view, UndoRows.LEGACY_SLOT));
     }
 
     private void advanceHorizon() {

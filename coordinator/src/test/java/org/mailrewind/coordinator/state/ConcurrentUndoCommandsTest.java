@@ -1,0 +1,154 @@
+package org.mailrewind.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_ABORT;
+import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_COMMIT;
+import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_COMMIT;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.coordinator.proto.ChangeUndo;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoAction;
+import org.mailrewind.coordinator.proto.UndoGoal;
+
+class ConcurrentUndoCommandsTest extends CommandsFixture {
+    private static final Repair CANCELLATION =
+            Repair.newBuilder().addCancelledClients("192.0.2.1").build();
+
+    @BeforeEach
+    void startCluster() {
+        bootstrapCluster();
+    }
+
+    @Test
+    void commandNeedsAnIdWhileSeveralUndosAreOpen() {
+        openUndo(FILTER_REPAIR, "");
+        openUndo(CANCELLATION, "a@example.com");
+        assertThat(getRefusal(createChange(UNDO_ACTION_COMMIT))).contains("u1, u2", "--id");
+
+        submit(createChange(UNDO_ACTION_COMMIT, 2));
+        assertThat(createDirective().getFirstOpenUndo()).isOne();
+        endAllSteps();
+
+        assertThat(submit(createChange(UNDO_ACTION_ABORT))).isOne();
+        assertThat(listStateNames()).containsExactly("aborted", "committed");
+    }
+
+    @Test
+    void secondRepairOfTheSameDeliveriesIsRefused() {
+        openUndo(
+                FILTER_REPAIR.toBuilder()
+                        .setUntil(Point.newBuilder().setTimeMs(2_000))
+                        .build(),
+                "a@example.com");
+        Repair userFilter = Repair.newBuilder().setUserFilterSource("keep;").build();
+        assertThat(getRefusal(createOpening(FILTER_REPAIR, ""))).contains("u1 is replayed");
+        assertThat(getRefusal(createOpening(userFilter, "a@example.com"))).contains("u1 is replayed");
+
+        openUndo(FILTER_REPAIR, "b@example.com");
+        openUndo(
+                FILTER_REPAIR.toBuilder()
+                        .setSince(Point.newBuilder().setTimeMs(5_000))
+                        .build(),
+                "a@example.com");
+        assertThat(listStateNames()).containsExactly("replayed", "replayed", "replayed");
+    }
+
+    @Test
+    void revisionThatALaterUndoWouldOverrideIsRefused() {
+        openUndo(CANCELLATION, "");
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        Command.Builder revision = createChange(UndoAction.UNDO_ACTION_REPAIR, 1);
+        revision.getChangeUndoBuilder().getRepairBuilder().setFilterSource("stop;");
+        assertThat(getRefusal(revision)).contains("u2 is committed", "start a new undo");
+        revision.getChangeUndoBuilder().setRepair(Repair.newBuilder().addRevertedUndos(2));
+        assertThat(getRefusal(revision)).contains("cannot revert the later undo u2");
+    }
+
+    @Test
+    void adoptedCommitAbortsOnlyAnUndoOfTheSameDeliveries() {
+        openUndo(FILTER_REPAIR, "");
+        openUndo(CANCELLATION, "");
+        long replayedSequence = state.getUndos(0).getSequence();
+
+        adoptDirectives(createLostCommit(3).setRepair(FILTER_REPAIR));
+
+        assertThat(listStateNames()).containsExactly("aborted", "replayed", "committing");
+        assertThat(States.listPendingUndos(state)).extracting(Undo::getId).containsExactly(1L, 3L);
+        assertThat(state.getUndos(0).getSequence()).isGreaterThan(replayedSequence);
+        assertThat(state.getUndosList()).extracting(Undo::getSequence).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void adoptedRevertWaitsForTheCommitThatItReverts() {
+        adoptDirectives(
+                createLostCommit(1),
+                createLostCommit(2).setRepair(Repair.newBuilder().addRevertedUndos(1)));
+        assertThat(States.listPendingUndos(state)).containsExactly(state.getUndos(0));
+
+        submit(Command.newBuilder()
+                .setStepEnded(
+                        StepResult.newBuilder().setSequence(state.getUndos(0).getSequence())));
+
+        assertThat(States.listPendingUndos(state)).containsExactly(getUndo());
+    }
+
+    @Test
+    void catchUpRepeatsALowerUndoThatCommittedLater() {
+        openUndo(FILTER_REPAIR, "");
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, CANCELLATION));
+        UndoDirective replayed = UndoDirectives.create(state.getUndos(0), state);
+        submit(createChange(UNDO_ACTION_COMMIT, 1));
+
+        CatchUpStatus status = CatchUpStatus.newBuilder()
+                .addUndos(replayed)
+                .addUndos(createLostCommit(2))
+                .build();
+
+        assertThat(LostDirectives.listSteps(state, status))
+                .extracting(step ->
+                        step.directive().getUndo() + " " + step.directive().getStep())
+                .containsExactly("1 UNDO_STEP_REPLAY", "1 UNDO_STEP_COMMIT");
+    }
+
+    @Test
+    void undoOfMailboxesHasOnlyTheirShards() {
+        openUndo(CANCELLATION, "a@example.com");
+        assertThat(UndoDirectives.listShards(getUndo(), 64)).hasSize(1);
+        openUndo(CANCELLATION, "");
+        assertThat(UndoDirectives.listShards(getUndo(), 64)).hasSize(64);
+    }
+
+    private void openUndo(Repair repair, String address) {
+        submit(createOpening(repair, address));
+        endAllSteps();
+    }
+
+    /** An empty {@code address} selects every mailbox. */
+    private static Command.Builder createOpening(Repair repair, String address) {
+        Command.Builder opening = createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, repair);
+        if (!address.isEmpty()) {
+            opening.getOpenUndoBuilder().getScopeBuilder().addAddresses(address);
+        }
+        return opening;
+    }
+
+    private static Command.Builder createChange(UndoAction action, long undo) {
+        return Command.newBuilder()
+                .setChangeUndo(ChangeUndo.newBuilder().setAction(action).setUndo(undo));
+    }
+
+    private List<String> listStateNames() {
+        return state.getUndosList().stream()
+                .map(undo -> Names.formatState(undo.getState()))
+                .toList();
+    }
+}

@@ -1,0 +1,25 @@
+# Several undos at once
+
+## Problem
+
+A trial as a mail host had a cluster-wide undo in preview, and a one-mailbox repair was refused: "one undo runs at a time".
+The only way on was an abort, which discarded 700 scan results. With 3 of 12 shards stopped, the undo of a mailbox on a
+running shard never began.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Allow only disjoint scopes | Rejected. The undo that blocks the helpdesk has no scope, so it overlaps every other. |
+| Order commits by undo number | Rejected. The helpdesk's undo would wait for the review of the earlier one. |
+| A state per undo, and cutover numbers per mailbox | Chosen. `AppliedUndos` lists the applied undos above the lowest open one, so `lastUndo >= undo` no longer skips a repair. |
+
+## Decisions
+
+- A shard keys an undo's state by a *slot*, which is the undo's number. An undo that an earlier release opened stays in slot 0,
+  under that release's keys, so its log entries apply as before.
+- The highest undo decides a delivery's verdict, whatever the order of the commits. With two open repairs of one delivery, one
+  preview would be wrong. So the second is refused, and so is a revision that a later, committed undo would override.
+- A mailbox has one overlay, so a shard runs the commits of overlapping scopes one after the other. Replays never wait.
+- An undo whose scope lists only addresses goes to their shards alone. Its revert is removed from the directives for the
+  other shards, which would refuse an unknown undo.

@@ -1,0 +1,113 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
+import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
+
+/** Undo 1 files a discarded email into INBOX, and undo 2 files an email of a later range into Archive. */
+class ConcurrentUndoTest extends UndoFixture {
+    private final Map<Long, Repair> repairsByUndo = new HashMap<>();
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void mailboxGetsBothRepairsInEitherOrder(long firstUndo, long secondUndo) {
+        createIncidents();
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(2, UNDO_STEP_REPLAY);
+
+        assertThat(runStep(firstUndo, UNDO_STEP_COMMIT).getTotals().getChanges())
+                .isOne();
+        assertThat(runStep(secondUndo, UNDO_STEP_COMMIT).getTotals().getChanges())
+                .isOne();
+
+        assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+        verifyUndo();
+        directive.setUndo(2);
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        assertThat(listMessages()).containsExactly("Archive: second");
+    }
+
+    @Test
+    void abortLeavesTheOtherUndoOpen() {
+        createIncidents();
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(2, UNDO_STEP_REPLAY);
+        runStep(2, UNDO_STEP_ABORT);
+        runStep(1, UNDO_STEP_COMMIT);
+        assertThat(listMessages()).containsExactly("INBOX: first");
+    }
+
+    @Test
+    void undoOfAnEarlierReleaseCommitsAfterALaterUndo() {
+        featureLevel = FeatureLevel.RELEASE_0_3;
+        createIncidents();
+        directive.setIsConcurrent(false);
+        runStep(1, UNDO_STEP_REPLAY);
+        featureLevel = FeatureLevel.LATEST;
+        directive.setIsConcurrent(true);
+        runStep(2, UNDO_STEP_REPLAY);
+        runStep(2, UNDO_STEP_COMMIT);
+
+        directive.setIsConcurrent(false);
+        runStep(1, UNDO_STEP_COMMIT);
+
+        assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+        verifyUndo();
+    }
+
+    @Test
+    void commitWaitsForAnOverlappingCommit() {
+        createIncidents();
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(2, UNDO_STEP_REPLAY);
+        directive.setPaused(true);
+        sendCommit(1);
+        directive.setPaused(false);
+
+        assertThat(sendCommit(2).getAwaitedUndo()).isOne();
+        assertThat(listMessages()).isEmpty();
+
+        runStep(1, UNDO_STEP_COMMIT);
+        runStep(2, UNDO_STEP_COMMIT);
+        assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+    }
+
+    private void createIncidents() {
+        activateFilter("discard;");
+        deliverEmail("first");
+        var boundary = createSnapshot();
+        deliverEmail("second");
+        repairsByUndo.put(1L, createFilterRepair("keep;").setUntil(boundary).build());
+        repairsByUndo.put(
+                2L,
+                createFilterRepair("fileinto :create \"Archive\";")
+                        .setSince(boundary)
+                        .build());
+    }
+
+    private UndoProgress runStep(long undo, UndoStep step) {
+        directive.setUndo(undo).setRepair(repairsByUndo.get(undo)).setFirstOpenUndo(1);
+        return runStep(step);
+    }
+
+    private UndoProgress sendCommit(long undo) {
+        directive
+                .setUndo(undo)
+                .setRepair(repairsByUndo.get(undo))
+                .setStep(UNDO_STEP_COMMIT)
+                .setSequence(directive.getSequence() + 1);
+        return call(ControlRequest.newBuilder().setDirectUndo(directive)).getUndoProgress();
+    }
+}
