@@ -67,7 +67,9 @@ function renderMailboxes(undo, report, parameters) {
         "stack",
         renderInspection(result, report.most_changed.find(({ address }) => address === result.mailbox)?.changes),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
-        undo.state === "replayed" && result.changes.length + result.folders.length > 0 && renderOwnNotice(undo.id, mailbox),
+        undo.state === "replayed" &&
+          result.changes.length + result.folders.length > 0 &&
+          renderOwnNotice(undo.id, mailbox),
       );
     });
   }
