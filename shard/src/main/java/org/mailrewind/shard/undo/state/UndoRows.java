@@ -174,7 +174,7 @@ public final class UndoRows {
     /** Returns the repair of an undo that has a retained Cutover on this shard. Its commit may still be running. */
     public static ResolvedRepair getAppliedRepair(ShardReader reader, long undo) {
         ResolvedRepair committed = findCommitted(reader, undo);
-        return committed != null ? committed : readState(reader).getRepair();
+        return committed != null ? committed : findState(reader, undo).getRepair();
     }
 
     /** Returns the repairs of the committed undos, oldest first. */
