@@ -126,12 +126,8 @@ final class Arguments {
 
     /** Returns {@code source} if it is a valid script for a mailbox. */
     static String checkUserScript(String source, boolean hasRelay) {
-        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
-            UserScript.compileNew(source, hasRelay, new MemoryMeter(memory));
-            return source;
-        } catch (SieveSyntaxException e) {
-            throw describeSyntaxError(e);
-        }
+        compileScript(memory -> UserScript.compileNew(source, hasRelay, memory));
+        return source;
     }
 
     private static ApiException describeSyntaxError(SieveSyntaxException error) {

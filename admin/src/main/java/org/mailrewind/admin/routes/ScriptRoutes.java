@@ -10,7 +10,6 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptSet;
-import org.mailrewind.sieve.UserScript;
 
 /**
  * The Sieve scripts of a mailbox.
@@ -62,7 +61,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
                 .setActivate(fields.getBoolean("activate", false))
                 .build();
         ScriptSets.validateName(put.getName());
-        Arguments.compileScript(memory -> UserScript.compileNew(put.getSource(), hasRelay, memory));
+        Arguments.checkUserScript(put.getSource(), hasRelay);
         return changeScripts(
                 request,
                 "sieve put",

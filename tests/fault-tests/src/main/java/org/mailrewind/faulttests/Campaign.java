@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.Timelines;
 import org.mailrewind.faulttests.history.UndoHistory;
+import org.mailrewind.faulttests.workload.ForwardingWorkload;
 import org.mailrewind.faulttests.workload.Incidents;
 import org.mailrewind.faulttests.workload.MailboxSet;
 import org.mailrewind.faulttests.workload.Workload;
@@ -45,6 +47,7 @@ final class Campaign {
 
     private final AdminClient admin;
     private final @Nullable FaultInjector injector;
+    private final @Nullable InetSocketAddress relayAddress;
     private final List<Checker> checkers;
     private final Duration phaseDuration;
     private final Random random;
@@ -57,6 +60,7 @@ final class Campaign {
     Campaign(
             AdminClient admin,
             @Nullable FaultInjector injector,
+            @Nullable InetSocketAddress relayAddress,
             List<Checker> checkers,
             Duration phaseDuration,
             Random random,
@@ -64,6 +68,7 @@ final class Campaign {
             Path outputDirectory) {
         this.admin = admin;
         this.injector = injector;
+        this.relayAddress = relayAddress;
         this.checkers = checkers;
         this.phaseDuration = phaseDuration;
         this.random = random;
@@ -83,7 +88,12 @@ final class Campaign {
         admin.post("/snapshots", Map.of("name", name));
         List<String> rewindPoints =
                 List.of("filter:" + filter.required("version").asText(), "snapshot:" + name);
-        try (Workload workload = new Workload(mailboxSet, frontends, random.nextLong())) {
+        try (Workload workload = new Workload(mailboxSet, frontends, random.nextLong());
+                ForwardingWorkload forwarding =
+                        relayAddress == null ? null : new ForwardingWorkload(admin, relayAddress)) {
+            if (forwarding != null) {
+                forwarding.startSenders(name, frontends);
+            }
             Incidents incidents = new Incidents(
                     admin,
                     mailboxSet,
@@ -116,6 +126,9 @@ final class Campaign {
                 }
             }
             reportViolation(name, workload::stop);
+            if (forwarding != null) {
+                reportViolation(name, forwarding::checkForwards);
+            }
             // Only a stuck undo leaves the deleted mailbox unreadable.
             List<MailboxHistory> readable = mailboxes.stream()
                     .filter(mailbox -> !mailbox.equals(mailboxSet.deleted()) || !incidents.isMailboxDeleted())

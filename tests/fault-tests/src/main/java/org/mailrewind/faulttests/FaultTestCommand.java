@@ -158,6 +158,7 @@ public final class FaultTestCommand {
                 new Campaign(
                         admin,
                         null,
+                        null,
                         Checker.SAFETY,
                         Duration.ofSeconds(pauseSeconds),
                         new Random(seed),
@@ -191,7 +192,8 @@ public final class FaultTestCommand {
         Waits.waitUntil(
                 "the front-ends to register",
                 () -> admin.listFrontends().size() == sandbox.getFrontends().size());
-        return new Campaign(admin, injector, checkers, Duration.ZERO, random, report, outputDirectory);
+        return new Campaign(
+                admin, injector, sandbox.getRelayAddress(), checkers, Duration.ZERO, random, report, outputDirectory);
     }
 
     private void repeatRounds(Campaign campaign, int minutes, Supplier<List<UndoPlan>> plans) throws IOException {

@@ -1,6 +1,7 @@
 package org.mailrewind.faulttests.cluster;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose nodes share one machine but no network stack or file system. It must be created inside the private
@@ -29,6 +31,7 @@ public final class Sandbox {
     private static final String NETWORK = "192.0.2.";
 
     private static final Path DIRECTORY = Path.of("/run/fault-tests");
+    private static final int RELAY_PORT = 2525;
     private static final int FRONTEND_COUNT = 2;
     private static final int SHARDS_PER_NODE = 3;
 
@@ -37,6 +40,7 @@ public final class Sandbox {
     private final int initialNodeCount;
     private final List<Node> storageNodes = new ArrayList<>();
     private final List<Node> frontends = new ArrayList<>();
+    private final @Nullable InetSocketAddress relayAddress;
     private Path newNodeLauncher;
     private int lastStorageNumber;
 
@@ -47,6 +51,7 @@ public final class Sandbox {
         }
         this.launcher = launcher;
         newNodeLauncher = initialLauncher;
+        relayAddress = initialLauncher.equals(launcher) ? new InetSocketAddress(NETWORK + "254", RELAY_PORT) : null;
         this.logDirectory = logDirectory;
         initialNodeCount = storageNodeCount;
         Programs.runProgram("ip", "link", "set", "lo", "up");
@@ -74,6 +79,11 @@ public final class Sandbox {
         if (Programs.runProgram(initialLauncher, "cluster", "--help").contains(" init ")) {
             new AdminClient(initialLauncher, getClientFile()).post("/cluster/init", Map.of());
         }
+    }
+
+    /** Returns null if the cluster starts on an earlier release, which has no relay setting. */
+    public @Nullable InetSocketAddress getRelayAddress() {
+        return relayAddress;
     }
 
     public Path getClientFile() {
@@ -135,6 +145,9 @@ public final class Sandbox {
                 admin: {listen: "HOST:7101", tokens: [{name: operator, token_file: ../token}]}
                 cluster: {storage_nodes: [%s], shard_count: %d, secret_file: ../secret, trusted_network: true}
                 """, name, initialNodes, initialNodeCount * SHARDS_PER_NODE);
+        if (relayAddress != null) {
+            settings += "relay: {address: \"" + relayAddress.getHostString() + ":" + RELAY_PORT + "\"}\n";
+        }
         Files.writeString(node.getConfigurationFile(), (settings + roleSettings).replace("HOST", host));
         node.start();
         return node;
