@@ -1,6 +1,5 @@
 package org.mailrewind.backup;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,13 +47,7 @@ public final class BackupService implements AutoCloseable {
             Thread.ofPlatform().name("backup-copies").daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    public BackupService(
-            Options options,
-            StorageAgent agent,
-            RaftNode raft,
-            ShardHost shards,
-            RpcServer server,
-            MeterRegistry registry)
+    public BackupService(Options options, StorageAgent agent, RaftNode raft, ShardHost shards, RpcServer server)
             throws IOException {
         this.options = options;
         this.agent = agent;
@@ -63,8 +56,12 @@ public final class BackupService implements AutoCloseable {
         server.register(
                 NodeRestore.PREPARE,
                 new NodeRestore(options.store(), options.directory(), agent, raft, shards)::prepareReplicas);
-        uploads = new UploadService(options.store(), options.retention(), agent, raft, registry);
+        uploads = new UploadService(options.store(), options.retention(), agent, raft);
         timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
+    }
+
+    public double getLagSeconds() {
+        return uploads.getLag().toMillis() / 1000.0;
     }
 
     /** See {@link UploadService#findWarning}. */

@@ -1,5 +1,6 @@
 package org.mailrewind.server;
 
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -127,9 +128,16 @@ final class StorageNode {
         transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
         Optional<BackupService.Options> backupOptions = createBackupOptions(configuration);
         if (backupOptions.isPresent()) {
-            backup.set(context.register(
-                    new BackupService(backupOptions.get(), agent, raft, shards, rpcServer, context.registry)));
+            backup.set(context.register(new BackupService(backupOptions.get(), agent, raft, shards, rpcServer)));
         }
+        Gauge.builder(
+                        "mailrewind.backup.lag",
+                        () -> Optional.ofNullable(backup.get())
+                                .map(BackupService::getLagSeconds)
+                                .orElse(Double.NaN))
+                .description("How far the backup of the groups that this node leads is behind; NaN without a backup")
+                .baseUnit("seconds")
+                .register(context.registry);
         agent.start();
         shards.startHashWrapping(PasswordHashes::wrapIfWeak);
         context.register(

@@ -1,7 +1,5 @@
 package org.mailrewind.backup.upload;
 
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -48,16 +46,11 @@ public final class UploadService implements AutoCloseable {
     private volatile ClusterDescriptor storedDescriptor = ClusterDescriptor.getDefaultInstance();
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    public UploadService(
-            EncryptedStore store, Duration retention, StorageAgent agent, RaftNode raft, MeterRegistry registry) {
+    public UploadService(EncryptedStore store, Duration retention, StorageAgent agent, RaftNode raft) {
         this.store = store;
         this.retention = retention;
         this.agent = agent;
         this.raft = raft;
-        Gauge.builder("mailrewind.backup.lag", () -> getLag().toMillis() / 1000.0)
-                .description("How far the backup of the groups that this node leads is behind")
-                .baseUnit("seconds")
-                .register(registry);
         timer.scheduleWithFixedDelay(this::startTasks, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -75,7 +68,8 @@ public final class UploadService implements AutoCloseable {
                         + failure.map(cause -> ": " + cause).orElse(""));
     }
 
-    private Duration getLag() {
+    /** Returns how far the backup of the groups that this node leads is behind. */
+    public Duration getLag() {
         long nowMs = agent.getClock().millis();
         return Duration.ofMillis(uploadersByGroup.values().stream()
                 .mapToLong(uploader -> nowMs - uploader.getCompleteMs())
