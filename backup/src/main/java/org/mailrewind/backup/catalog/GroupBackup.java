@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -25,9 +26,12 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     /** Returns the runs, oldest first. */
     public List<Run> listRuns() {
         return store.listObjects(resolveName("runs"), "")
-                .flatMap(id -> store.findObject(resolveName("runs", id)).stream())
-                .map(content -> parseMessage(Run.parser(), content))
+                .flatMap(id -> findRun(id).stream())
                 .toList();
+    }
+
+    public Optional<Run> findRun(String id) {
+        return store.findObject(resolveName("runs", id)).map(content -> parseMessage(Run.parser(), content));
     }
 
     public void putRun(Run run) {
@@ -50,12 +54,15 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
         }
     }
 
-    /** Returns an id that sorts after all runs, also the missing ones. The random part keeps two leaders' runs apart. */
-    public String createRunId() {
+    /**
+     * Returns an id that sorts after all runs, also the missing ones; {@code timeMs} covers those of a store that is not mounted. The
+     * random part keeps two leaders' runs apart.
+     */
+    public String createRunId(long timeMs) {
         long lastNumber = Stream.concat(store.listObjects(resolveName("runs"), ""), listManifestIds().stream())
                 .filter(id -> id.matches("\\d{16}\\..*"))
                 .mapToLong(id -> Long.parseLong(id.substring(0, id.indexOf('.'))))
-                .reduce(0, Math::max);
+                .reduce(timeMs, Math::max);
         return formatNumber(lastNumber + 1) + "." + UUID.randomUUID().toString().substring(0, 8);
     }
 

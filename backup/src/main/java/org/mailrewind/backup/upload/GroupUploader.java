@@ -31,15 +31,22 @@ final class GroupUploader {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofDays(1);
 
+    /** Two leaders' times differ by less, so a larger step back is the correction of a wrong clock. */
+    private static final long MAX_CLOCK_STEP_MS = 5_000;
+
     private final RaftGroup<?, ?> group;
     private final CommittedData data;
     private final GroupBackup backup;
     private final InstantSource clock;
     private final Duration retention;
     private final long term;
-    private final long startMs;
-    /** As last written to the store or read from it. */
+    private final RetentionClock retentionClock;
+    /** {@link #storedRun}, plus the log batches that have been uploaded since. */
     private volatile @Nullable Run run;
+    /** As last written to the store or read from it. */
+    private @Nullable Run storedRun;
+
+    private volatile long restorableEndMs;
 
     private long nextMaintenanceMs;
     private long nextPruningMs;
@@ -51,7 +58,8 @@ final class GroupUploader {
         this.clock = clock;
         this.retention = retention;
         term = group.getTerm();
-        startMs = clock.millis();
+        retentionClock = new RetentionClock(clock);
+        restorableEndMs = clock.millis();
     }
 
     boolean isLeading() {
@@ -60,21 +68,19 @@ final class GroupUploader {
 
     /** Returns the latest instant that can be restored or, while this leader knows none, when it began. */
     long getCompleteMs() {
-        return Optional.ofNullable(run)
-                .flatMap(TimeRange::findRestorable)
-                .map(TimeRange::endMs)
-                .orElse(startMs);
+        return restorableEndMs;
     }
 
     /** Uploads the entries that are committed now. */
     void uploadLog() throws IOException {
         Run current = run != null ? run : resumeRun();
-        long completeMs = clock.millis();
+        long completeMs = readTimeMs();
         confirmLeadership();
         long committedIndex = group.getStatus().committedIndex();
-        long committedMs = clock.millis();
-        if (current == null || current.getLastIndex() + 1 < data.getFirstIndex()) {
+        long committedMs = readTimeMs();
+        if (current == null || current.getLastIndex() + 1 < data.getFirstIndex() || endsInFuture(current)) {
             current = startRun();
+            shortenFutureRuns();
         }
         for (long index = current.getLastIndex() + 1; index <= committedIndex; ) {
             List<WalEntry> entries = data.readEntries(index, committedIndex, MAX_BATCH_BYTES);
@@ -98,12 +104,38 @@ final class GroupUploader {
     /** A forced recovery or a resume may have replaced entries of an earlier run. */
     private @Nullable Run resumeRun() {
         List<Run> runs = backup.listRuns();
+        runs.stream().mapToLong(Run::getRetentionClockMs).max().ifPresent(retentionClock::resumeAt);
         if (!runs.isEmpty()
                 && !Epochs.isGapBetween(runs.getLast().getTerm(), term)
                 && runs.getLast().getLastIndex() <= group.getStatus().lastLogIndex()) {
-            run = runs.getLast();
+            setStoredRun(runs.getLast());
         }
         return run;
+    }
+
+    private synchronized void setStoredRun(@Nullable Run stored) {
+        run = storedRun = stored;
+        Optional.ofNullable(stored)
+                .flatMap(TimeRange::findRestorable)
+                .ifPresent(range -> restorableEndMs = range.endMs());
+    }
+
+    /** If the clocks jump back, this time stays, so that nothing new looks expired. */
+    private long readTimeMs() {
+        return Math.max(clock.millis(), retentionClock.readTimeMs());
+    }
+
+    /** Such a run cannot continue: a restore to any later instant would stop at its first entry with a future time. */
+    private boolean endsInFuture(Run candidate) {
+        return candidate.getCompleteMs() > readTimeMs() + MAX_CLOCK_STEP_MS;
+    }
+
+    private void shortenFutureRuns() {
+        long endMs = readTimeMs();
+        backup.listRuns().stream()
+                .filter(this::endsInFuture)
+                .forEach(earlier ->
+                        backup.putRun(earlier.toBuilder().setCompleteMs(endMs).build()));
     }
 
     private Run startRun() throws IOException {
@@ -114,13 +146,10 @@ final class GroupUploader {
         try (CheckpointLinks links =
                 latest.isPresent() ? latest.get() : data.linkLatestCheckpoint().orElseThrow()) {
             Run started = Run.newBuilder()
-                    .setId(backup.createRunId())
+                    .setId(backup.createRunId(readTimeMs()))
                     .setLastIndex(links.getIndex())
                     .build();
-            synchronized (this) {
-                run = started;
-            }
-            return updateRun(started, builder -> builder);
+            return storeRun(started.toBuilder());
         }
     }
 
@@ -142,17 +171,17 @@ final class GroupUploader {
     /** Uploads a checkpoint and deletes expired objects, if either is due. {@code checkDiskSpace} ends an upload by throwing. */
     void maintainCheckpoints(Runnable checkDiskSpace) throws IOException {
         Run current = run;
-        if (current == null || clock.millis() < nextMaintenanceMs) {
+        if (current == null || isPending(nextMaintenanceMs, MAINTENANCE_INTERVAL.toMillis())) {
             return;
         }
         nextMaintenanceMs = clock.millis() + MAINTENANCE_INTERVAL.toMillis();
         current = dropMissingCheckpoints(current);
         if (isCheckpointDue(current)) {
             uploadCheckpoint(current, checkDiskSpace);
-        } else if (clock.millis() >= nextPruningMs
+        } else if (!isPending(nextPruningMs, getPruningIntervalMs())
                 && TimeRange.findRestorable(current).isPresent()) {
-            long cutoffMs = clock.millis() - retention.toMillis();
-            nextPruningMs = clock.millis() + getCheckpointIntervalMs() / 4;
+            long cutoffMs = retentionClock.readTimeMs() - retention.toMillis();
+            nextPruningMs = clock.millis() + getPruningIntervalMs();
             new Pruner(backup, this::confirmLeadership)
                     .deleteExpiredObjects(
                             updateRun(
@@ -162,7 +191,17 @@ final class GroupUploader {
         }
     }
 
-    /** If the store has been emptied, the run must stop claiming its range, and get a new checkpoint. */
+    /** A {@code dueMs} that is more than {@code intervalMs} ahead comes from a clock that has since been corrected. */
+    private boolean isPending(long dueMs, long intervalMs) {
+        long remainingMs = dueMs - clock.millis();
+        return remainingMs > 0 && remainingMs <= intervalMs;
+    }
+
+    private long getPruningIntervalMs() {
+        return getCheckpointIntervalMs() / 4;
+    }
+
+    /** If a manifest has been deleted, the run must stop claiming its range, and get a new checkpoint. */
     private Run dropMissingCheckpoints(Run current) {
         List<String> manifestIds = backup.listManifestIds();
         List<CheckpointSummary> stored = current.getCheckpointsList().stream()
@@ -180,7 +219,7 @@ final class GroupUploader {
         }
         CheckpointSummary last = current.getCheckpointsList().getLast();
         return current.getLogBytes() - last.getLogBytes() > Math.max(MIN_LOG_BYTES_PER_CHECKPOINT, last.getSizeBytes())
-                || (clock.millis() - last.getTimeMs() > getCheckpointIntervalMs()
+                || (readTimeMs() - last.getTimeMs() > getCheckpointIntervalMs()
                         && current.getLastIndex() > last.getIndex());
     }
 
@@ -195,7 +234,7 @@ final class GroupUploader {
         try (CheckpointLinks links = data.linkLatestCheckpoint().orElseThrow()) {
             CheckpointSummary.Builder summary = CheckpointSummary.newBuilder()
                     .setIndex(links.getIndex())
-                    .setTimeMs(clock.millis())
+                    .setTimeMs(readTimeMs())
                     .setLogBytes(current.getLogBytes());
             // The run's log may begin after an older checkpoint of this replica, if another one began the run.
             long startIndex = current.getCheckpointsCount() > 0
@@ -228,11 +267,23 @@ final class GroupUploader {
     }
 
     private synchronized Run updateRun(Run expected, UnaryOperator<Run.Builder> change) {
-        Run updated =
-                change.apply(requireRun(expected).toBuilder().setTerm(term)).build();
+        Run.Builder builder = requireRun(expected).toBuilder();
+        // After the store was emptied, unmounted or mounted again, it lacks objects that the run in memory refers to.
+        if (!backup.findRun(expected.getId()).equals(Optional.ofNullable(storedRun))) {
+            setStoredRun(null);
+            throw new BackupException("backup.url lacks the latest uploads of " + backup.groupId()
+                    + "; the backup continues from what it holds");
+        }
+        return storeRun(change.apply(builder));
+    }
+
+    private synchronized Run storeRun(Run.Builder builder) {
+        Run updated = builder.setTerm(term)
+                .setRetentionClockMs(retentionClock.readTimeMs())
+                .build();
         checkLeading();
         backup.putRun(updated);
-        run = updated;
+        setStoredRun(updated);
         return updated;
     }
 

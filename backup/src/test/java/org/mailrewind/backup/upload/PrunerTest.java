@@ -94,7 +94,7 @@ final class PrunerTest {
 
     private Run storeRun(long lastIndex, long... checkpointIndexes) {
         Run.Builder run = Run.newBuilder()
-                .setId(backup.createRunId())
+                .setId(backup.createRunId(0))
                 .setLastIndex(lastIndex)
                 .setCompleteMs(lastIndex);
         for (long index : checkpointIndexes) {
