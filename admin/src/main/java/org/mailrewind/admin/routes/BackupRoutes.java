@@ -61,13 +61,13 @@ public final class BackupRoutes {
 
     private JsonNode getStatus(Request request) {
         String from = request.findParameter("from").orElse(null);
-        long nowMs = backend.getTimeMs();
         try {
             ClusterBackup backup = getService().selectBackup(from);
             boolean isOwn = backup.id().equals(agent.getTopology().getInstallationId());
             List<TimeRange> ranges = isOwn && (backup.id().isEmpty() || !backup.hasDescriptor())
                     ? List.of()
                     : backup.listRestorableRanges();
+            long nowMs = backend.getTimeMs();
             ObjectNode status = Json.createObject()
                     .put("id", backup.id())
                     .put("time", Names.formatTime(nowMs))

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.MaildirExporter;
@@ -55,15 +56,25 @@ final class BackupCommands extends BaseCommand {
         ObjectNode status = getClient().get(Resource.of("backup"));
         // The leaders' times can differ from this node's.
         Instant requiredEnd = Instant.parse(status.path("time").asText()).plusMillis(Commands.MAX_CLOCK_SKEW_MS);
-        while (!status.hasNonNull("end")
-                || Instant.parse(status.path("end").asText()).isBefore(requiredEnd)) {
+        while (!isComplete(status, requiredEnd)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new IOException("the backup has not caught up within --max-wait; `cluster status` shows why");
+                throw new IOException(
+                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`");
             }
             Thread.sleep(POLL_INTERVAL);
             status = getClient().get(Resource.of("backup"));
         }
         printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+    }
+
+    /** An end in the future comes from a wrong clock, and does not show that the latest mail is stored. */
+    private static boolean isComplete(JsonNode status, Instant requiredEnd) {
+        if (!status.hasNonNull("end")) {
+            return false;
+        }
+        Instant end = Instant.parse(status.path("end").asText());
+        Instant now = Instant.parse(status.path("time").asText());
+        return !end.isBefore(requiredEnd) && !end.isAfter(now.plusMillis(Commands.MAX_CLOCK_SKEW_MS));
     }
 
     @Command(
@@ -141,8 +152,12 @@ final class BackupCommands extends BaseCommand {
         String id = copy.path("id").asText();
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
-            result = new MaildirExporter(getClient().withParameter("backup_copy", id), mailbox, progress)
-                    .exportMailbox(maildir);
+            AdminClient client = getClient().withParameter("backup_copy", id);
+            if (client.get(Resource.of("mailboxes", mailbox)).path("deleted").asBoolean()) {
+                throw new IOException("the mailbox " + mailbox + " was deleted before "
+                        + copy.path("time").asText() + "; select an earlier time with --at");
+            }
+            result = new MaildirExporter(client, mailbox, progress).exportMailbox(maildir);
         } finally {
             getClient().delete(Resource.of("backup", "copies", id));
         }

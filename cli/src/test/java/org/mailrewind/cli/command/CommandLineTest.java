@@ -100,6 +100,24 @@ class CommandLineTest {
     }
 
     @Test
+    void backupCreateDistrustsARangeThatEndsInTheFuture() throws IOException {
+        addReply(200, "{'time': '2027-01-01T10:00:00Z', 'end': '2027-01-01T11:00:00Z'}");
+        addReply(200, "{'time': '2027-01-01T10:00:04Z', 'end': '2027-01-01T10:00:03Z'}");
+        assertThat(execute("backup", "create", "--json")).isZero();
+        assertThat(parseOutput().get("time").asText()).isEqualTo("2027-01-01T10:00:03Z");
+    }
+
+    @Test
+    void backupRestoreOfADeletedMailboxAsksForAnEarlierTime() {
+        addReply(200, "{'running': false, 'id': 'c1', 'time': '2027-01-01T10:00:00Z'}");
+        addReply(200, "{'deleted': true}");
+        addReply(200, "{}");
+        assertThat(execute("backup", "restore", "--mailbox", "a@b", "--maildir", directory + "/maildir"))
+                .isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("deleted before 2027-01-01T10:00:00Z", "--at");
+    }
+
+    @Test
     void anUnavailableClusterIsRetriedWithOneIdempotencyKey() {
         addReply(503, "{'error': 'no leader'}");
         addReply(503, "{'error': 'no leader'}");

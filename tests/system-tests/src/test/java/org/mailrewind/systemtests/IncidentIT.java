@@ -3,9 +3,12 @@ package org.mailrewind.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.systemtests.fixture.Browser;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
@@ -22,7 +25,7 @@ class IncidentIT {
     private int emailIndex;
 
     @Test
-    void faultyFilterAndWeightAreListedWithTheirUndos() throws Exception {
+    void faultyFilterAndWeightAreListedWithTheirUndos(@TempDir Path browserDirectory) throws Exception {
         List<String> users = CLUSTER.createMailboxes(40);
         deliverEmails(users, "0.70");
         assertThat(CLUSTER.run("incident", "list").get("incidents")).isEmpty();
@@ -49,6 +52,15 @@ class IncidentIT {
         deliverEmails(users.subList(0, 4), "7.00");
         assertThat(CLUSTER.run("incident", "list").at("/incidents/0/cause").asText())
                 .isEqualTo("the weight of INVOICE went from 0.7 to 7.0");
+
+        try (Browser browser = new Browser(browserDirectory)) {
+            browser.openConsole(CLUSTER, "storage1");
+            browser.signIn(CLUSTER, "admin.token");
+            browser.waitForText("[aria-label='Incidents']", "the weight of INVOICE went from 0.7 to 7.0");
+            browser.clickElement("button", "Prepare this undo");
+            assertThat(browser.getDriver().getCurrentUrl()).endsWith("#repair");
+            assertThat(browser.drainErrors()).isEmpty();
+        }
     }
 
     private void deliverEmails(List<String> users, String weight) throws Exception {
