@@ -25,15 +25,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** Bounds the time that one correction command occupies the apply thread. */
     private static final int MAX_CORRECTED_ROW_COUNT = 1000;
 
-    /** A power of 2, far above the number of mailboxes written between preparing a cutover and applying it. */
-    private static final int WRITE_POSITION_SLOT_COUNT = 16_384;
-
     public final ChangeListener listener;
     public ShardCounters counters;
     private final WriteBuffer buffer;
     private final ReplaySegments replaySegments;
-    /** By the low bits of a mailbox id: a shard position that no write of the mailbox's head came after. Not replicated. */
-    private final long[] lastWritePositions = new long[WRITE_POSITION_SLOT_COUNT];
+    private RecentWrites recentWrites;
 
     private long entryTimeMs;
     private byte[] savedCounters;
@@ -45,7 +41,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         this.listener = listener;
         counters = ShardCounters.decode(buffer.get(META, COUNTERS_KEY));
         savedCounters = counters.encode();
-        Arrays.fill(lastWritePositions, counters.position);
+        recentWrites = new RecentWrites(counters.position);
         replaySegments = new ReplaySegments(buffer.getDirectory(), counters.position);
     }
 
@@ -137,7 +133,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         HistoryGap gap = HistoryGap.create(counters, parameters);
         counters.gaps = Stream.concat(counters.gaps.stream(), Stream.of(gap)).toList();
         counters.position = gap.endPosition();
-        Arrays.fill(lastWritePositions, counters.position);
+        recentWrites = new RecentWrites(counters.position);
     }
 
     public void setCatchUpStage(HistoryGap.CatchUpStage stage) {
@@ -201,17 +197,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             head.writeCount++;
         }
-        lastWritePositions[getWritePositionSlot(id)] = counters.position;
+        recentWrites.addWrite(id, counters.position);
         buffer.put(STATE, Keys.of(id, Keys.HEAD), head.encode());
     }
 
     /** Returns false only if a view at shard position {@code viewPosition} has every write of the mailbox's head. */
     public boolean mayHaveWrittenSince(MailboxId id, long viewPosition) {
-        return lastWritePositions[getWritePositionSlot(id)] >= viewPosition || viewPosition > counters.position;
-    }
-
-    private static int getWritePositionSlot(MailboxId id) {
-        return (int) id.value() & (WRITE_POSITION_SLOT_COUNT - 1);
+        return recentWrites.getPositionBound(id) >= viewPosition || viewPosition > counters.position;
     }
 
     /** Returns the arrival of a message that the latest verb puts into a folder. */
