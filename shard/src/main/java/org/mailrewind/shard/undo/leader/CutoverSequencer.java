@@ -44,12 +44,19 @@ final class CutoverSequencer {
 
     /** Returns whether the next commands are full. Further parts would only wait, and be likelier to conflict. */
     boolean isFull() {
-        return waitingRowCount >= MAX_PENDING_COMMAND_COUNT * MAX_COMMAND_ROW_COUNT
-                || waitingBytes >= MAX_PENDING_COMMAND_COUNT * MAX_COMMAND_BYTES;
+        return fillsCommands(MAX_PENDING_COMMAND_COUNT);
     }
 
+    private boolean fillsCommands(long commandCount) {
+        return waitingRowCount >= commandCount * MAX_COMMAND_ROW_COUNT
+                || waitingBytes >= commandCount * MAX_COMMAND_BYTES;
+    }
+
+    /** Each command costs every replica as much as several parts, so only a full one follows a pending one. */
     void logWaitingParts() {
-        while (pendingCommandCount < MAX_PENDING_COMMAND_COUNT && !waiting.isEmpty()) {
+        while (pendingCommandCount == 0
+                ? !waiting.isEmpty()
+                : pendingCommandCount < MAX_PENDING_COMMAND_COUNT && fillsCommands(1)) {
             logParts(takeParts());
         }
     }
