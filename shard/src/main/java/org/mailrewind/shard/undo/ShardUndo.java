@@ -45,11 +45,8 @@ public final class ShardUndo {
     }
 
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
-        long startNanos = resources.pacer().getNanos();
-        List<CutoverOutcome> outcomes = apply(LogRecords.parseRecord(UndoCommand.parser(), bytes), transaction);
-        // The apply thread never waits: the workers do so in its place.
-        resources.pacer().chargeWork(startNanos);
-        return outcomes;
+        resources.pacer().markBusy();
+        return apply(LogRecords.parseRecord(UndoCommand.parser(), bytes), transaction);
     }
 
     private List<CutoverOutcome> apply(UndoCommand command, ShardTransaction transaction) {

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * Gives undos the cores that the node's other work leaves. Thread-safe.
  *
- * <p>All undo work is charged by its duration against one allowance, the average number of threads that may do such
- * work. The allowance follows the CPU time of the whole process, so it also accounts for the flushes, the garbage
+ * <p>The workers' time is charged against one allowance, the average number of them that may run. The allowance
+ * follows the CPU time of the whole process, so it also accounts for applying cutovers, and for the flushes, the garbage
  * collection and the compilation that an undo causes. It falls while clients are twice as slow as they were without an undo,
  * which covers disks and other processes. See journal/design/undo-pacer.md.
  */
@@ -21,6 +21,9 @@ public final class Pacer {
     /** The share of the cores that an undo always gets, so that it also ends on an overloaded node. */
     private static final double MIN_CORE_SHARE = 0.4;
 
+    /** On a small node much of the charged time is spent waiting for a core, so the share alone would starve an undo. */
+    private static final int MIN_THREAD_COUNT = 2;
+
     private static final double ALLOWANCE_GAIN = 0.5;
     private static final double ALLOWED_LATENCY_FACTOR = 2;
     private static final double ALLOWED_DELAY_MS = 2;
@@ -29,7 +32,7 @@ public final class Pacer {
     /** The reference latency follows about the last 50 samples without an undo. */
     private static final double REFERENCE_GAIN = 0.02;
 
-    /** Bounds the wait after work that could not be delayed, such as applying other leaders' cutovers. */
+    /** Bounds the wait after work that could not be delayed, such as a task during which writes are held. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -54,7 +57,12 @@ public final class Pacer {
         return Math.min(1, allowance / workerCount);
     }
 
-    /** Returns whether work was charged in the samples of the last second. */
+    /** Notes undo work that is not charged. Charging a follower's applying would starve a slow node's own shards. */
+    public synchronized void markBusy() {
+        idleNanos = 0;
+    }
+
+    /** Returns whether there was undo work in the samples of the last second. */
     public synchronized boolean isBusy() {
         return idleNanos < MAX_IDLE_NANOS;
     }
@@ -75,17 +83,16 @@ public final class Pacer {
 
     public synchronized void recordSample(Sample sample) {
         double latencyMs = sample.requestCount() == 0 ? 0 : sample.latencySumMs() / sample.requestCount();
-        boolean isUndoRunning = chargedNanos > 0;
-        idleNanos = isUndoRunning ? 0 : idleNanos + sample.durationNanos();
-        if (!isUndoRunning && sample.requestCount() > 0) {
+        idleNanos = chargedNanos > 0 ? 0 : idleNanos + sample.durationNanos();
+        if (!isBusy() && sample.requestCount() > 0) {
             referenceLatencyMs += REFERENCE_GAIN * (latencyMs - referenceLatencyMs);
         }
         double otherCores = (double) (sample.processCpuNanos() - chargedNanos) / sample.durationNanos();
         double next = allowance + ALLOWANCE_GAIN * (TARGET_UTILIZATION * sample.coreCount() - otherCores - allowance);
-        if (isUndoRunning && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
+        if (isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
             next = Math.min(next, allowance * DECREASE_FACTOR);
         }
-        allowance = Math.max(next, MIN_CORE_SHARE * sample.coreCount());
+        allowance = Math.max(next, Math.max(MIN_CORE_SHARE * sample.coreCount(), Math.min(MIN_THREAD_COUNT, workerCount)));
         chargedNanos = 0;
     }
 }

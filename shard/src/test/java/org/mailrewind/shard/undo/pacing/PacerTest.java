@@ -17,7 +17,7 @@ class PacerTest {
     private long nowNanos;
 
     @ParameterizedTest
-    @CsvSource({"2, 0.5, 1.2", "8, 2, 4.8", "32, 2, 25.2", "32, 0, 27.2"})
+    @CsvSource({"4, 1, 2.4", "8, 2, 4.8", "32, 2, 25.2", "32, 0, 27.2"})
     void undoUsesTheCoresThatLiveTrafficLeaves(int coreCount, double liveCores, double expectedCores) {
         assertThat(measureUndoCores(coreCount, liveCores, USUAL_LATENCY_MS))
                 .isCloseTo(expectedCores, withinPercentage(5));
@@ -25,7 +25,22 @@ class PacerTest {
 
     @Test
     void undoContinuesOnASaturatedNode() {
-        assertThat(measureUndoCores(2, 2, USUAL_LATENCY_MS)).isCloseTo(0.8, withinPercentage(5));
+        assertThat(measureUndoCores(2, 2, USUAL_LATENCY_MS)).isCloseTo(2, withinPercentage(5));
+        assertThat(measureUndoCores(8, 8, USUAL_LATENCY_MS)).isCloseTo(3.2, withinPercentage(5));
+    }
+
+    @Test
+    void applyingAsAFollowerMakesTheNodeBusyForOneSecond() {
+        Pacer pacer = new Pacer(8, () -> nowNanos);
+        assertThat(pacer.isBusy()).isFalse();
+
+        pacer.markBusy();
+
+        for (int interval = 0; interval < 1000 / INTERVAL_MS; interval++) {
+            assertThat(pacer.isBusy()).isTrue();
+            pacer.recordSample(createSample(8, 1, USUAL_LATENCY_MS));
+        }
+        assertThat(pacer.isBusy()).isFalse();
     }
 
     @Test
