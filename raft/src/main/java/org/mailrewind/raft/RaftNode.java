@@ -102,6 +102,12 @@ public interface RaftNode extends AutoCloseable {
     /** Makes the bytes that the state machines have yet to write to their files count against the disk reserve. */
     default void setUnflushedBytesProbe(LongSupplier probe) {}
 
+    /**
+     * While {@code isDeferred}, a checkpoint that is due waits until the log has twice its size limit. Low disk space
+     * ends the deferral.
+     */
+    default void setCheckpointsDeferred(boolean isDeferred) {}
+
     /** Returns the free disk space below which this node refuses {@link RaftGroup#proposeEssential}. */
     default long getMinFreeBytes() {
         return 0;

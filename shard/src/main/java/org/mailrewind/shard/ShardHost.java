@@ -193,6 +193,7 @@ public final class ShardHost implements AutoCloseable {
         deferral.update(
                 replicas.values().stream().anyMatch(replica -> replica.getUndo().isNodeBusy()), TICK_MS);
         resources.engine.setCompactionDeferred(deferral.isActive());
+        raftNode.setCheckpointsDeferred(deferral.isActive());
     }
 
     private long countRetainedVerbs() {

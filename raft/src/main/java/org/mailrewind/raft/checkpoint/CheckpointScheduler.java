@@ -37,6 +37,8 @@ public final class CheckpointScheduler {
     /** Bounds one replica's index of those entries, at 44 bytes each, to about 2% of the heap. */
     private static final long MAX_HELD_ENTRY_COUNT = Runtime.getRuntime().maxMemory() / 2048;
 
+    private static final int DEFERRED_LOG_FACTOR = 2;
+
     private final NodeContext context;
     private final GroupDirectory directory;
     private final PatchedNodeImpl node;
@@ -132,8 +134,13 @@ public final class CheckpointScheduler {
             delayTicks = remainingTicks - 1;
             return;
         }
+        long ageBytes = log.getAgeBytes(checkpointIndex + 1);
+        if (context.defersCheckpoints().get()
+                && ageBytes < DEFERRED_LOG_FACTOR * Math.min(maxAgeBytes, context.settings().logBytes())) {
+            return;
+        }
         double dueAgeBytes = (checkpointIndex == 0 ? firstAgeFraction : ageFraction) * (double) maxAgeBytes;
-        if ((double) log.getAgeBytes(checkpointIndex + 1) >= dueAgeBytes
+        if ((double) ageBytes >= dueAgeBytes
                 || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
             inProgress = true;
             ticksSinceCheckpoint = 0;

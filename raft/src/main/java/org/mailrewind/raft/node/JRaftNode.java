@@ -1,5 +1,6 @@
 package org.mailrewind.raft.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.alipay.sofa.jraft.NodeManager;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -133,6 +134,7 @@ public final class JRaftNode implements RaftNode {
                 new TransferThrottle(settings.transferBytesPerSecond()),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(""),
+                new AtomicBoolean(),
                 registry);
         JRaftNode node = new JRaftNode(context, raftDirectory, log);
         NodeManager.getInstance()
@@ -356,6 +358,11 @@ public final class JRaftNode implements RaftNode {
     @Override
     public void setProposalGuard(Function<BooleanSupplier, Optional<String>> guard) {
         proposalGuard = guard;
+    }
+
+    @Override
+    public void setCheckpointsDeferred(boolean isDeferred) {
+        context.defersCheckpoints().set(isDeferred);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.replication;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public record NodeContext(
         TransferThrottle transferThrottle,
         Map<String, List<NodeAddress>> hostsByGroup,
         AtomicReference<String> installationId,
+        AtomicBoolean defersCheckpoints,
         MeterRegistry registry) {
 
     public int getElectionTicks() {

@@ -53,6 +53,23 @@ class LogLimitTest {
         }
     }
 
+    @Test
+    void deferredCheckpointsKeepTheLogWithinTwiceItsLimit() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
+            Node node = cluster.waitForLeader();
+            node.raft.setCheckpointsDeferred(true);
+            cluster.append(createValues(3 * LOG_BYTES / 2));
+            assertThat(node.directory.resolve("log").toFile().list((_, name) -> name.endsWith(".wal")))
+                    .hasSizeGreaterThan(LOG_BYTES / SEGMENT_BYTES);
+
+            cluster.append(createValues(3 * LOG_BYTES));
+            waitForLogBytesAtMost(node, 2 * LOG_BYTES);
+
+            node.raft.setCheckpointsDeferred(false);
+            waitForLogBytesAtMost(node, LOG_BYTES);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 0", "8, 256"})
     void leaderKeepsALongerLogForALaggingFollower(int missedLogCount, int checkpointLogCount) throws IOException {
