@@ -78,6 +78,11 @@ final class ReplicaContext implements ShardContext {
     }
 
     @Override
+    public boolean hasActiveSession(MailboxId mailbox) {
+        return replica.getMailboxService().hasActiveSession(mailbox);
+    }
+
+    @Override
     public List<NodeAddress> listFollowers() {
         return replica.getGroup().getStatus().voters().stream()
                 .filter(voter -> !voter.equals(nodeAddress))

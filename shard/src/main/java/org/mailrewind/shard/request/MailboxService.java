@@ -39,6 +39,7 @@ public final class MailboxService {
     private final WriteLimiter writeLimiter;
     private final LoginBuckets loginBuckets = new LoginBuckets();
     private final RecipientDeferrals recipientDeferrals = new RecipientDeferrals();
+    private final SessionActivity sessionActivity = new SessionActivity(System::nanoTime);
 
     public MailboxService(ServingReplica replica, NodeResources resources) {
         this.replica = replica;
@@ -52,8 +53,16 @@ public final class MailboxService {
         recipientDeferrals.clearDeferrals();
     }
 
+    /** Returns whether an IMAP session has opened, read or watched a folder of the mailbox in the last minutes. */
+    public boolean hasActiveSession(MailboxId id) {
+        return sessionActivity.isActive(id);
+    }
+
     public CompletableFuture<MailboxResponse> handle(MailboxId id, MailboxRequest request) {
         pool.checkCapacity();
+        if (request.hasOpenFolder() || request.hasWatch() || request.hasSync()) {
+            sessionActivity.recordRequest(id);
+        }
         return switch (request.getOperationCase()) {
             case GET_ACCOUNT,
                     LIST_FOLDERS,

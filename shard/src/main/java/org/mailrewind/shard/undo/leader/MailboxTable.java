@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.leader;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -13,13 +14,14 @@ import java.util.function.Function;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.undo.worker.MailboxResult;
 
-/** The {@link MailboxStatus} of each mailbox of a step. Its queues keep the listing's order, so reads are sequential. */
+/** The {@link MailboxStatus} of each mailbox of a step. Its queues keep the listing's order, so reads are sequential. Preferred mailboxes precede the others. */
 final class MailboxTable {
     private final List<MailboxId> ids;
     private final Long2IntMap indexesById;
     private final MailboxStatus[] statuses;
     private final Map<WorkQueue, BitSet> queues = new HashMap<>();
     private final Map<MailboxId, MailboxResult.Failed> failures = new LinkedHashMap<>();
+    private final BitSet preferred = new BitSet();
     private int finishedCount;
 
     MailboxTable(List<MailboxId> ids, Function<MailboxId, WorkQueue> initialQueues) {
@@ -32,6 +34,13 @@ final class MailboxTable {
             indexesById.put(ids.get(index).value(), index);
             statuses[index] = new MailboxStatus.Queued(queue);
             getMembers(queue).set(index);
+        }
+    }
+
+    /** Makes {@link #assignFirst} take the matching mailboxes before the others of their queue. */
+    void preferMailboxes(Predicate<MailboxId> isPreferred) {
+        for (int index = 0; index < ids.size(); index++) {
+            preferred.set(index, isPreferred.test(ids.get(index)));
         }
     }
 
@@ -67,7 +76,12 @@ final class MailboxTable {
 
     /** Assigns and returns the queue's first {@code maxCount} mailboxes. */
     List<MailboxId> assignFirst(WorkQueue queue, int maxCount) {
-        return assignFrom(getMembers(queue), 0, maxCount);
+        BitSet members = getMembers(queue);
+        if (members.intersects(preferred)) {
+            members = (BitSet) members.clone();
+            members.and(preferred);
+        }
+        return assignFrom(members, 0, maxCount);
     }
 
     /** Assigns the queue's last {@code maxCount} mailboxes, and returns them in order. */

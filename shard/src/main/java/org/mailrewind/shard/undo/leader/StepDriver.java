@@ -44,6 +44,11 @@ final class StepDriver {
         this.step = step;
         this.worker = worker;
         table = new MailboxTable(listing.ids(), id -> getInitialQueue(id, followers));
+        if (step.isCommit()) {
+            // A mailbox without a kept replay stays in key order, because replaying it alone costs ten times as much.
+            table.preferMailboxes(id -> step.shard().hasActiveSession(id)
+                    && (step.cache().contains(id) || step.commitQueues().containsKey(id)));
+        }
         dispatcher = new TaskDispatcher(step, table, worker, followers, this::onTaskResult);
         sequencer = new CutoverSequencer(step, this::onOutcome, this::onFailure);
         dormantCount = listing.dormantCount();

@@ -35,6 +35,10 @@ public final class ReplayCache {
         }
     }
 
+    public synchronized boolean contains(MailboxId id) {
+        return entries.containsKey(id);
+    }
+
     synchronized @Nullable MailboxWork take(MailboxId id) {
         MailboxWork work = entries.remove(id);
         if (work != null) {

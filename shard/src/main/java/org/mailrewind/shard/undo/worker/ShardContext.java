@@ -45,6 +45,11 @@ public interface ShardContext {
     /** Starts or stops refusing the mailbox's client writes with a retryable error. */
     void setWritesRefused(MailboxId mailbox, boolean refused);
 
+    /** Returns whether the mailbox's user appears to be logged in. A commit starts with those mailboxes. */
+    default boolean hasActiveSession(MailboxId mailbox) {
+        return false;
+    }
+
     /** Returns the shard's other voters. */
     List<NodeAddress> listFollowers();
 

@@ -25,6 +25,15 @@ class MailboxTableTest {
     }
 
     @Test
+    void preferredMailboxesAreAssignedFirst() {
+        table.preferMailboxes(id -> id.value() % 2 == 0);
+
+        assertThat(table.assignFirst(COMMON, 2)).containsExactly(ids.get(1), ids.get(3));
+        assertThat(table.assignFirst(COMMON, 2)).containsExactly(ids.get(5));
+        assertThat(table.assignFirst(COMMON, 10)).containsExactly(ids.get(0), ids.get(2), ids.get(4));
+    }
+
+    @Test
     void finishedMailboxCannotBeQueuedAgain() {
         MailboxId id = table.assignFirst(COMMON, 1).getFirst();
         table.setStatus(id, new MailboxStatus.Finished());
