@@ -1,5 +1,6 @@
 package org.mailrewind.store.cutover;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
@@ -71,6 +72,17 @@ final class ChangeWriter extends MessagePlacer {
         return effect;
     }
 
+    /** Reads in one batch the emails whose messages {@code changes} create or remove. Their usage is updated from that read. */
+    void prefetchEmails(List<ChangeRecord> changes) {
+        List<EmailId> emailIds = new ArrayList<>();
+        for (ChangeRecord change : changes) {
+            if (change.hasBefore() != change.hasAfter()) {
+                emailIds.add(new EmailId(change.getEmailId()));
+            }
+        }
+        draft.emails.prefetchEmails(emailIds);
+    }
+
     void withdrawEffect(ChangeEffect effect) {
         countSourceAndEmail(effect, -1);
         if (effect.destinationFolderId() != 0) {
@@ -90,10 +102,6 @@ final class ChangeWriter extends MessagePlacer {
 
     private StoredMessage placeMessage(@Nullable StoredMessage before, ChangeRecord change) {
         Message message = Message.fromImage(change.getMessageId(), change.getEmailId(), change.getAfter());
-        if (before == null) {
-            // The email's usage is updated from the same read.
-            draft.emails.prefetchEmails(List.of(message.emailId()));
-        }
         StoredMessage after = place(before, message, draft.emails);
         return change.getKind() == ChangeKind.CHANGE_KIND_RESTORED
                 ? after.withShown(ShownLevel.SHOWN_LEVEL_NONE)
