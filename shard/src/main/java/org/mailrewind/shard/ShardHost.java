@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.shard.undo.warmup.UndoRehearsal;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -85,6 +86,9 @@ public final class ShardHost implements AutoCloseable {
     private final ScheduledExecutorService hashingTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("shard-hashing-"));
     private final ReplaySegmentUpdater segmentUpdater;
+    private final UndoRehearsal rehearsal;
+    private final ScheduledExecutorService rehearsalTimer =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-rehearsal-"));
     private final ScheduledExecutorService warmUpTimer =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("undo-warm-up-"));
     private final BackgroundDeferral deferral = new BackgroundDeferral();
@@ -134,12 +138,14 @@ public final class ShardHost implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
         segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral);
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
-        warmUpTimer.scheduleWithFixedDelay(
-                new UndoWarmUp(
-                        resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs),
-                warmUpMs,
-                warmUpMs,
-                TimeUnit.MILLISECONDS);
+        UndoWarmUp warmUp = new UndoWarmUp(
+                        resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs);
+        warmUpTimer.scheduleWithFixedDelay(warmUp, warmUpMs, warmUpMs, TimeUnit.MILLISECONDS);
+        rehearsal = new UndoRehearsal(
+                () -> replicas.values().stream().map(replica -> replica.getUndo().getContext()).toList(),
+                () -> warmUp.isFinished() && !deferral.isActive());
+        long rehearsalMs = UndoRehearsal.CHECK_INTERVAL.toMillis();
+        rehearsalTimer.scheduleWithFixedDelay(rehearsal, rehearsalMs, rehearsalMs, TimeUnit.MILLISECONDS);
         long checkMs = Eraser.CHECK_INTERVAL.toMillis();
         erasureTimer.scheduleWithFixedDelay(
                 new Eraser(replicas.values(), options.getErasureInterval())::eraseDueReplicas,
@@ -430,6 +436,8 @@ public final class ShardHost implements AutoCloseable {
         scrubTimer.close();
         hashingTimer.shutdownNow();
         hashingTimer.close();
+        rehearsal.stopRuns();
+        rehearsalTimer.close();
         warmUpTimer.shutdownNow();
         warmUpTimer.close();
         segmentUpdater.close();

@@ -98,6 +98,10 @@ public final class ShardUndo {
                 .thenApply(FollowerResult::toByteString);
     }
 
+    public ShardContext getContext() {
+        return shard;
+    }
+
     /** Returns whether any replica of this node has done undo work in the last second. */
     public boolean isNodeBusy() {
         return resources.pacer().isBusy();

@@ -39,6 +39,7 @@ public final class UndoWarmUp implements Runnable {
     private final Path directory;
     private final LongSupplier retainedVerbCount;
     private boolean hasRun;
+    private volatile boolean isFinished;
 
     public UndoWarmUp(StorageEngine engine, Path directory, LongSupplier retainedVerbCount) {
         this.engine = engine;
@@ -62,7 +63,14 @@ public final class UndoWarmUp implements Runnable {
             Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException e) {
             LOG.warn("The undo's warm-up failed, so the first undo may be slower", e);
+        } finally {
+            isFinished = hasRun;
         }
+    }
+
+    /** Any thread may call this. */
+    public boolean isFinished() {
+        return isFinished;
     }
 
     /** Returns the number of committed changes. */

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.slf4j.event.Level;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +114,10 @@ public final class StepWorker {
 
     /** Logs a mailbox's failure, and returns its description for the operator. */
     public MailboxResult.Failed reportFailure(MailboxId id, Throwable failure) {
-        LOG.error("Undo {} failed for mailbox {}", Diffs.formatUndoId(plan.getUndo()), id, failure);
+        // Only a rehearsal's state has no sequence number.
+        LOG.atLevel(state.getSequence() == 0 ? Level.DEBUG : Level.ERROR)
+                .setCause(failure)
+                .log("Undo {} failed for mailbox {}", Diffs.formatUndoId(plan.getUndo()), id);
         shard.reportIfCorrupt(failure);
         return new MailboxResult.Failed(
                 Objects.requireNonNullElse(failure.getMessage(), failure.toString()),
