@@ -16,7 +16,7 @@ import org.mailrewind.store.legacy.GuardAdoption;
  * mailbox keeps serving; its sealed part publishes the overlay, and further parts fold it.
  */
 public final class PartBuilder {
-    private static final int MAX_PAGE_CHANGE_COUNT = 32;
+    public static final int MAX_PAGE_CHANGE_COUNT = 32;
 
     /** A page is one row, which no part can split. It is a quarter of the largest log entry. */
     static final int MAX_PAGE_BYTES = 2 << 20;

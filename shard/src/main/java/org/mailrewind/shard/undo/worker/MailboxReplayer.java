@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.store.cutover.PartBuilder;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -55,6 +56,13 @@ public final class MailboxReplayer {
     /** Counts the bytes of records, loaded messages and searched bodies: about a millisecond of work. */
     private static final int BYTES_PER_CANCELLATION_CHECK = 128 * 1024;
 
+    /** A kept change record is about eight objects. */
+    private static final int KEPT_CHANGE_SIZE_BYTES = 350;
+
+    /** What a cutover of one page needs. Computing it again would read every family from cold memory. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
+    private record SmallDiff(long[] changedIds, MailboxDiff changes, MailboxDiff layout) {}
+
     private final ShardPlan plan;
     private final MailboxId id;
     private final Address address;
@@ -82,6 +90,9 @@ public final class MailboxReplayer {
 
     /** The last result of {@link #computeTotals}, until another verb is replayed. Serialized, it takes less memory. */
     private @Nullable ByteString serializedTotals;
+
+    /** The diff of the last {@link #computeTotals}, if it is small, until another verb is replayed. */
+    private @Nullable SmallDiff smallDiff;
 
     public MailboxReplayer(ShardPlan plan, Address address, StoredMailbox mailbox) {
         if (plan.getReplayPlan().getOpenRepair().rescanRange() != null) {
@@ -134,6 +145,7 @@ public final class MailboxReplayer {
             return 0;
         }
         serializedTotals = null;
+        smallDiff = null;
         long previousVerbCount = verbCount;
         LiveMailboxAdapter live = new LiveMailboxAdapter(
                 mailbox, plan.usesShortcuts(), sizeBytes -> countWork(sizeBytes, isCancelled), this::countRecord);
@@ -181,7 +193,20 @@ public final class MailboxReplayer {
 
     /** Like {@link #computeDiff}, without the change records. */
     MailboxDiff computeLayoutDiff(StoredMailbox mailbox) {
-        return addUserFilterDiff(replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)), mailbox);
+        return addUserFilterDiff(
+                smallDiff != null ? smallDiff.layout() : replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)), mailbox);
+    }
+
+    /** See {@link MailboxReplay#listChangedIds}. */
+    long[] listChangedIds() {
+        return smallDiff != null ? smallDiff.changedIds().clone() : replay.listChangedIds();
+    }
+
+    /** See {@link MailboxReplay#computeChanges}. */
+    MailboxDiff computeChanges(long[] messageIds) {
+        return smallDiff != null && Arrays.equals(messageIds, smallDiff.changedIds())
+                ? smallDiff.changes()
+                : replay.computeChanges(messageIds);
     }
 
     private MailboxDiff addUserFilterDiff(MailboxDiff diff, StoredMailbox mailbox) {
@@ -217,11 +242,15 @@ public final class MailboxReplayer {
     /** Returns this mailbox's share of the report. {@code mailbox} must be that of the last {@link #catchUp}. */
     public UndoTotals computeTotals(StoredMailbox mailbox) {
         ChangeTally changes = new ChangeTally();
-        long[] ids = replay.listChangedIds();
+        long[] ids = listChangedIds();
+        if (smallDiff == null && ids.length <= PartBuilder.MAX_PAGE_CHANGE_COUNT) {
+            smallDiff = new SmallDiff(
+                    ids, replay.computeChanges(ids), replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)));
+        }
         maxChangeBytes = 0;
         for (int start = 0; start < ids.length; start += CHANGES_PER_PAGE) {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
-            MailboxDiff diff = replay.computeChanges(page);
+            MailboxDiff diff = computeChanges(page);
             diff.getChangesList().forEach(changes::add);
             maxChangeBytes = Stream.concat(diff.getChangesList().stream(), diff.getHiddenChangesList().stream())
                     .mapToInt(ChangeRecord::getSerializedSize)
@@ -300,6 +329,7 @@ public final class MailboxReplayer {
                 + newFilter.estimateSizeBytes()
                 + variableSizeBytes
                 + (serializedTotals == null ? 0 : serializedTotals.size())
+                + (smallDiff == null ? 0 : (long) KEPT_CHANGE_SIZE_BYTES * smallDiff.changedIds().length)
                 + TRACKED_MESSAGE_SIZE_BYTES * replay.getTrackedMessageCount()
                 + replay.estimateOtherBytes();
     }

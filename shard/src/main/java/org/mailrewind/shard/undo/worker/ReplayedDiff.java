@@ -17,7 +17,7 @@ import org.mailrewind.store.notice.EmailDescriptions;
 record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements CutoverSource {
     @Override
     public long[] listChangedIds() {
-        return replayer.getReplay().listChangedIds();
+        return replayer.listChangedIds();
     }
 
     @Override
@@ -27,7 +27,7 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
 
     @Override
     public MailboxDiff computeChanges(long[] messageIds) {
-        return replayer.getReplay().computeChanges(messageIds);
+        return replayer.computeChanges(messageIds);
     }
 
     @Override
