@@ -1,6 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.shard.undo.warmup.UndoRehearsal;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -59,6 +58,7 @@ import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.ShardUndo;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+import org.mailrewind.shard.undo.warmup.UndoRehearsal;
 import org.mailrewind.shard.undo.warmup.UndoWarmUp;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.database.Database;
@@ -139,10 +139,12 @@ public final class ShardHost implements AutoCloseable {
         segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral);
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
         UndoWarmUp warmUp = new UndoWarmUp(
-                        resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs);
+                resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs);
         warmUpTimer.scheduleWithFixedDelay(warmUp, warmUpMs, warmUpMs, TimeUnit.MILLISECONDS);
         rehearsal = new UndoRehearsal(
-                () -> replicas.values().stream().map(replica -> replica.getUndo().getContext()).toList(),
+                () -> replicas.values().stream()
+                        .map(replica -> replica.getUndo().getContext())
+                        .toList(),
                 () -> warmUp.isFinished() && !deferral.isActive());
         long rehearsalMs = UndoRehearsal.CHECK_INTERVAL.toMillis();
         rehearsalTimer.scheduleWithFixedDelay(rehearsal, rehearsalMs, rehearsalMs, TimeUnit.MILLISECONDS);

@@ -4,7 +4,6 @@ import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -14,7 +14,8 @@ class RecentWritesTest {
             writes.addWrite(new MailboxId(position), position);
         }
         for (long position = 1; position <= writeCount; position++) {
-            assertThat(writes.getPositionBound(new MailboxId(position))).isBetween(position, Math.max(position, writeCount - 12_000));
+            assertThat(writes.getPositionBound(new MailboxId(position)))
+                    .isBetween(position, Math.max(position, writeCount - 12_000));
         }
     }
 }

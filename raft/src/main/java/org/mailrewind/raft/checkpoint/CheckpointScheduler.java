@@ -136,12 +136,13 @@ public final class CheckpointScheduler {
         }
         long ageBytes = log.getAgeBytes(checkpointIndex + 1);
         if (context.defersCheckpoints().get()
-                && ageBytes < DEFERRED_LOG_FACTOR * Math.min(maxAgeBytes, context.settings().logBytes())) {
+                && ageBytes
+                        < DEFERRED_LOG_FACTOR
+                                * Math.min(maxAgeBytes, context.settings().logBytes())) {
             return;
         }
         double dueAgeBytes = (checkpointIndex == 0 ? firstAgeFraction : ageFraction) * (double) maxAgeBytes;
-        if ((double) ageBytes >= dueAgeBytes
-                || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
+        if ((double) ageBytes >= dueAgeBytes || ticksSinceCheckpoint >= ageFraction * (double) maxIntervalTicks) {
             inProgress = true;
             ticksSinceCheckpoint = 0;
             ageFraction = drawAgeFraction();

@@ -1,10 +1,10 @@
 package org.mailrewind.raft.replication;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.concurrent.Ticks;

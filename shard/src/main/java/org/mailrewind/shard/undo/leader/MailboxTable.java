@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.leader;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.undo.worker.MailboxResult;
 

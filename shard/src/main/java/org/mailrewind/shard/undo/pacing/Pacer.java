@@ -92,7 +92,8 @@ public final class Pacer {
         if (isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
             next = Math.min(next, allowance * DECREASE_FACTOR);
         }
-        allowance = Math.max(next, Math.max(MIN_CORE_SHARE * sample.coreCount(), Math.min(MIN_THREAD_COUNT, workerCount)));
+        allowance =
+                Math.max(next, Math.max(MIN_CORE_SHARE * sample.coreCount(), Math.min(MIN_THREAD_COUNT, workerCount)));
         chargedNanos = 0;
     }
 }

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.store.cutover.PartBuilder;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,6 +35,7 @@ import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
+import org.mailrewind.store.cutover.PartBuilder;
 
 /**
  * Runs the {@link MailboxReplay} of one stored mailbox, and accounts for its work, its memory and its totals.
@@ -194,7 +194,8 @@ public final class MailboxReplayer {
     /** Like {@link #computeDiff}, without the change records. */
     MailboxDiff computeLayoutDiff(StoredMailbox mailbox) {
         return addUserFilterDiff(
-                smallDiff != null ? smallDiff.layout() : replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)), mailbox);
+                smallDiff != null ? smallDiff.layout() : replay.computeLayoutDiff(new LiveMailboxAdapter(mailbox)),
+                mailbox);
     }
 
     /** See {@link MailboxReplay#listChangedIds}. */

@@ -11,12 +11,12 @@ import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.RulesVersion;
-import org.mailrewind.shard.undo.pacing.Pacer;
 import org.mailrewind.shard.proto.CutoverPart;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.pacing.Pacer;
 import org.mailrewind.shard.undo.state.CutoverApplier;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
@@ -105,7 +105,8 @@ public final class RehearsedUndo {
         ReplayCache cache = new ReplayCache(replayState.getRepair());
         try {
             BatchResult replayed = runTask(replayState, cache, ids, mode);
-            BatchResult built = runTask(commitState, cache, List.copyOf(replayed.mailboxes().keySet()), mode);
+            BatchResult built =
+                    runTask(commitState, cache, List.copyOf(replayed.mailboxes().keySet()), mode);
             // Results and commands cross the network in a real undo.
             List<CutoverPart> parts = UndoRows.parse(
                             FollowerResult.parser(), built.toProto().toByteString())

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.slf4j.event.Level;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.cutover.PartBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Does one step's reading on one replica: it replays mailboxes, and in a commit builds their cutovers. Thread-safe. */
 public final class StepWorker {
