@@ -77,6 +77,11 @@ final class EmailLinks {
         }
     }
 
+    /** A cutover that restores the email removes it again beside an equal upload (rule 11), and no record then names it. */
+    void addDiscardedEmail(long emailId) {
+        unreadRemovedIds.add(emailId);
+    }
+
     /** Returns the email whose family an Append joined live, or zero. */
     static long findOriginalEmailId(RecordOutline append) {
         Verb verb = append.parseRecord().getVerb();

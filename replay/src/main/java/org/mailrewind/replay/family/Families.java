@@ -71,6 +71,9 @@ public final class Families {
             if (planned != null) {
                 followDelivery(delivery, planned);
             }
+            if (planner.getSpans().precedesCutover(outline.getPosition()) && delivery.getFolderCount() == 0) {
+                context.links.addDiscardedEmail(delivery.getEmailId().value());
+            }
         } else if (outline.isSummarized() && planner.ignoresSummarizedVerbs()) {
             context.links.observeRecord(outline);
         } else {

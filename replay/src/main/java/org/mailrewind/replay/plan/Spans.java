@@ -85,7 +85,7 @@ public final class Spans {
         return !spans.isEmpty() && position > spans.getFirst().cutoverPosition();
     }
 
-    boolean precedesCutover(long position) {
+    public boolean precedesCutover(long position) {
         return !spans.isEmpty() && position < spans.getLast().cutoverPosition();
     }
 
