@@ -28,6 +28,21 @@ is 1,024 positions on average, so its share falls with the window's size. Record
 
 The generated text has a small grammar, so real mail will give other counts.
 
+## Whole undo
+
+One run each on 4 shared cores, with 50 IMAP commands and 10 deliveries a second, before the columnar replay segments. No mailbox was
+wrong, and `undo verify` passed. The warm-up of 20 s was too short: both clusters still used 2 cores before the undo, which the CPU
+times include. So this shows the disk reads, but not whether the undo is 6 times as fast.
+
+| Build | Undo, s | Core-s | Disk reads, MB |
+| --- | --- | --- | --- |
+| 0.3.0 | 18.9 | 65 | 1,845 |
+| With the index | 11.4 | 39 | 367 |
+
+The default live traffic saturated these cores, so those runs are void. The whole load took 1,822 µs of CPU per verb on 0.3.0, and
+2,521 and 2,978 µs in two runs of this build under other machine loads. The index explains about 150 µs of the second figure. The rest,
+noise or other changes since 0.3.0, needs a quiet machine.
+
 ## Cost of building
 
 | Built by | Builder threads, with replay segments, core-s | Share of the nodes' CPU time during the load |
