@@ -11,6 +11,10 @@
   <description>IMAP sessions.</description>
   <dependencies>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.mailrewind</groupId>
       <artifactId>mailrewind-client</artifactId>
       <version>${project.version}</version>

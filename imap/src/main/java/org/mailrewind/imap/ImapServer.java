@@ -1,5 +1,6 @@
 package org.mailrewind.imap;
 
+import org.mailrewind.imap.session.StructureCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.mailrewind.client.MailboxClient;
@@ -33,6 +34,7 @@ public final class ImapServer implements Protocol {
                 client,
                 loginVerifier,
                 new MailboxShares(options.maxSessionsPerMailbox()),
+                new StructureCache(),
                 options.spoolDirectory(),
                 options.maxAppendBytes(),
                 sectionExpiryInterval);

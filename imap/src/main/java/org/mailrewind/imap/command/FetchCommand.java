@@ -1,5 +1,6 @@
 package org.mailrewind.imap.command;
 
+import org.mailrewind.imap.session.StructureCache;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -35,6 +36,9 @@ import org.mailrewind.model.proto.ShownLevel;
 
 /** FETCH and UID FETCH. The shard logs what a page shows before it returns the page. */
 final class FetchCommand implements Command {
+    /** An email whose structure is not cached takes a request of its own, which costs about as much as this many in a page. */
+    private static final int MESSAGES_PER_CACHE_MISS = 32;
+
     private final MessageSet messages;
     private final Set<FetchItem> items = new LinkedHashSet<>();
     private OptionalLong changedSince = OptionalLong.empty();
@@ -42,6 +46,9 @@ final class FetchCommand implements Command {
     private ContentScope scope = ContentScope.CONTENT_SCOPE_NONE;
     /** The messages that were sent and await \Seen. */
     private final UidBitmap uidsToMarkSeen = new UidBitmap();
+
+    /** Whether the pages omit the whole emails that some items ask for, because their structures are cached. */
+    private boolean usesCachedStructures;
 
     private boolean firstPage = true;
     private long sentBodyCount;
@@ -98,6 +105,8 @@ final class FetchCommand implements Command {
         if (vanished) {
             folder.reportVanishedSince(changedSince.orElseThrow(), spannedUids);
         }
+        usesCachedStructures = items.stream().anyMatch(FetchCommand::needsWholeEmail)
+                && hasCachedStructures(session, folder.getView().intersect(uids));
         scope = computeScope();
         FetchMessages.Builder request = FetchMessages.newBuilder()
                 .setShow(showsBody() ? ShownLevel.SHOWN_LEVEL_BODY : ShownLevel.SHOWN_LEVEL_METADATA)
@@ -116,11 +125,42 @@ final class FetchCommand implements Command {
         return messages.describeCompletion(session, uids);
     }
 
-    private ContentScope computeScope() {
+    private static boolean needsWholeEmail(FetchItem item) {
+        return item.getScope() == ContentScope.CONTENT_SCOPE_WHOLE;
+    }
+
+    /** Returns whether nearly all of {@code uids} can be answered without their whole emails. */
+    private boolean hasCachedStructures(Session session, UidSet uids) {
+        List<FetchItem> parsingItems = items.stream().filter(FetchCommand::needsWholeEmail).toList();
+        // A small email arrives with its page, so that \Seen can be stored before its response.
+        boolean requiresLayout = items.stream().anyMatch(FetchItem::setsSeen);
+        StructureCache cache = session.getServices().structureCache();
+        long maxMissCount = uids.size() / MESSAGES_PER_CACHE_MISS;
+        long missCount = 0;
+        for (var iterator = uids.stream().iterator(); iterator.hasNext() && missCount <= maxMissCount; ) {
+            StructureCache.Entry entry = cache.peekEntry(session.createStructureKey(iterator.nextLong()));
+            boolean isServed = entry != null && (!requiresLayout || entry.layout() != null);
+            for (FetchItem item : parsingItems) {
+                isServed = isServed && entry != null && item.isServedBy(entry, session);
+            }
+            missCount += isServed ? 0 : 1;
+            session.getTransport().yieldIfDue();
+        }
+        return !uids.isEmpty() && missCount <= maxMissCount;
+    }
+
+    /** Returns the items whose content the pages hold. */
+    private List<FetchItem> listPagedItems() {
         return items.stream()
+                .filter(item -> !usesCachedStructures || !needsWholeEmail(item))
+                .toList();
+    }
+
+    private ContentScope computeScope() {
+        return listPagedItems().stream()
                 .map(FetchItem::getScope)
                 .max(Comparator.naturalOrder())
-                .orElseThrow();
+                .orElse(ContentScope.CONTENT_SCOPE_NONE);
     }
 
     private boolean showsBody() {
@@ -130,7 +170,7 @@ final class FetchCommand implements Command {
     /** Returns the header fields that suffice for all items, or none if an item needs more. */
     private Set<String> listFieldNames() {
         Set<String> names = new LinkedHashSet<>();
-        for (FetchItem item : items) {
+        for (FetchItem item : listPagedItems()) {
             List<String> itemNames = item.listFieldNames();
             if (itemNames == null) {
                 return Set.of();
@@ -152,6 +192,7 @@ final class FetchCommand implements Command {
         boolean seenStored = setsSeen
                 && firstPage
                 && lastPage
+                && !usesCachedStructures
                 && items.stream().noneMatch(FetchItem::decodes)
                 && page.stream().allMatch(this::hasRequiredContent)
                 && !PageMemory.isScarce();
@@ -197,12 +238,13 @@ final class FetchCommand implements Command {
     }
 
     /** A page has no content for an email in which the shard found damage. Reading it again before its response starts keeps the connection open. */
-    private boolean tryLoadOmittedContent(EmailReader email) {
+    private boolean tryPrepareItems(EmailReader email) {
         MessageInfo message = email.getMessage();
         try {
             if (message.getContent().isEmpty() && !hasRequiredContent(message)) {
                 email.loadPrefix(getRequiredBytes(message));
             }
+            items.forEach(item -> item.prepare(email));
             return true;
         } catch (RefusedException e) {
             if (e.getCode() != FailureCode.FAILURE_CODE_DAMAGED_EMAIL) {
@@ -220,10 +262,9 @@ final class FetchCommand implements Command {
         boolean reportsChange = (seenStored || items.contains(Attribute.FLAGS)) && folder.hasPendingFlags(message);
         Set<FetchItem> responseItems = reportsChange ? addFlagItems(session) : items;
         try (EmailReader email = new EmailReader(session, fetched)) {
-            if (!tryLoadOmittedContent(email)) {
+            if (!tryPrepareItems(email)) {
                 return false;
             }
-            responseItems.forEach(item -> item.prepare(email));
             if (responseItems.contains(Attribute.FLAGS)) {
                 folder.announceKeywords(message.getFlags());
                 folder.markFlagsKnown(message);

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.imap.session.StructureCache;
+import org.mailrewind.imap.session.Session;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +55,15 @@ public enum Attribute implements FetchItem {
     }
 
     @Override
+    public boolean isServedBy(StructureCache.Entry entry, Session session) {
+        return entry.findText(EmailReader.getSyntax(session, this == BODYSTRUCTURE)) != null;
+    }
+
+    @Override
     public void prepare(EmailReader email) {
         switch (this) {
             case ENVELOPE -> email.getHeaders();
-            case BODY, BODYSTRUCTURE -> email.getStructure();
+            case BODY, BODYSTRUCTURE -> email.prepareStructure(this == BODYSTRUCTURE);
             default -> {}
         }
     }
@@ -74,9 +81,7 @@ public enum Attribute implements FetchItem {
                 writer.write("(").write(ObjectIds.formatEmailId(message)).write(")");
             case THREADID -> writer.write("NIL");
             case ENVELOPE -> EnvelopeWriter.write(writer, email.getHeaders(), email::yieldIfDue);
-            case BODY, BODYSTRUCTURE ->
-                new BodyStructureWriter(writer, this == BODYSTRUCTURE, email.usesImap4rev2(), email::yieldIfDue)
-                        .write(email.getStructure());
+            case BODY, BODYSTRUCTURE -> email.writeStructure(writer, this == BODYSTRUCTURE);
         }
     }
 }

@@ -1,5 +1,9 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.imap.session.StructureCache;
+import org.mailrewind.imap.session.PartLayout;
+import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.syntax.ResponseWriter;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -27,12 +31,22 @@ public final class EmailReader implements AutoCloseable {
 
     private static final int PART_OVERHEAD_BYTES = 512;
 
+    /** The parts of a smaller email cost less in the page than in a further request. */
+    private static final int MIN_LAYOUT_EMAIL_BYTES = 256 << 10;
+
+    /** With more than this for its header blocks, an email's structure is streamed instead of cached. */
+    private static final int MAX_CACHED_HEADER_MEMORY_BYTES = 256 << 10;
+
     private final Session session;
     private final MessageInfo message;
     private final MemoryAccount memory;
     private @Nullable EmailSpool spool;
     private @Nullable HeaderBlock headers;
     private @Nullable MimePart structure;
+    private StructureCache.@Nullable Entry cacheEntry;
+    private @Nullable PartLayout layout;
+    private ByteBuffer parsedBytes = ByteBuffer.allocate(0);
+    private long headerMemoryBytes;
 
     public EmailReader(Session session, MessageInfo message) {
         this.session = session;
@@ -57,14 +71,81 @@ public final class EmailReader implements AutoCloseable {
 
     public MimePart getStructure() {
         if (structure == null) {
-            structure = MimePart.parse(
-                    loadPrefix(message.getSizeBytes()), DecodingVersion.LATEST, this::reserveHeader, this::yieldIfDue);
+            parsedBytes = loadPrefix(message.getSizeBytes());
+            structure = MimePart.parse(parsedBytes, DecodingVersion.LATEST, this::reserveHeader, this::yieldIfDue);
+            if (message.getSizeBytes() >= MIN_LAYOUT_EMAIL_BYTES) {
+                updateCacheEntry(getCacheEntry().text(), parseLayout());
+            }
         }
         return structure;
     }
 
-    boolean usesImap4rev2() {
-        return session.isEnabled(Extension.IMAP4REV2);
+    /** Loads and parses the email, unless this reader has done so. */
+    PartLayout parseLayout() {
+        MimePart root = getStructure();
+        if (layout == null) {
+            layout = PartLayout.of(root);
+        }
+        return layout;
+    }
+
+    /** Returns a view of a range from {@link #parseLayout}. */
+    ByteBuffer slice(Section.Range range) {
+        return parsedBytes.slice(range.start(), range.end() - range.start());
+    }
+
+    /** Returns null unless a large email has been parsed by an earlier reader, and not by this one. */
+    @Nullable
+    PartLayout findCachedLayout() {
+        return structure != null || message.getSizeBytes() < MIN_LAYOUT_EMAIL_BYTES ? null : getCacheEntry().layout();
+    }
+
+    /** Loads what {@link #writeStructure} needs. */
+    void prepareStructure(boolean extended) {
+        StructureCache.Syntax syntax = getSyntax(session, extended);
+        if (getCacheEntry().findText(syntax) != null) {
+            return;
+        }
+        MimePart root = getStructure();
+        if (headerMemoryBytes <= MAX_CACHED_HEADER_MEMORY_BYTES) {
+            byte[] text = ResponseWriter.encode(writer -> createStructureWriter(writer, syntax).write(root));
+            updateCacheEntry(new StructureCache.Text(syntax, text), getCacheEntry().layout());
+        }
+    }
+
+    /** Writes the value of BODY, or of BODYSTRUCTURE if {@code extended}. */
+    void writeStructure(ResponseWriter writer, boolean extended) {
+        StructureCache.Syntax syntax = getSyntax(session, extended);
+        byte[] text = getCacheEntry().findText(syntax);
+        if (text != null) {
+            writer.write(text);
+        } else {
+            createStructureWriter(writer, syntax).write(getStructure());
+        }
+    }
+
+    static StructureCache.Syntax getSyntax(Session session, boolean extended) {
+        return new StructureCache.Syntax(extended, session.isEnabled(Extension.IMAP4REV2));
+    }
+
+    private BodyStructureWriter createStructureWriter(ResponseWriter writer, StructureCache.Syntax syntax) {
+        return new BodyStructureWriter(writer, syntax.extended(), syntax.imap4rev2(), this::yieldIfDue);
+    }
+
+    private StructureCache.Entry getCacheEntry() {
+        if (cacheEntry == null) {
+            cacheEntry = session.getServices().structureCache().findEntry(createCacheKey(), message);
+        }
+        return cacheEntry;
+    }
+
+    private void updateCacheEntry(StructureCache.@Nullable Text text, @Nullable PartLayout parts) {
+        cacheEntry = new StructureCache.Entry(message.getEmailId(), message.getEmailIdSalt(), text, parts);
+        session.getServices().structureCache().putEntry(createCacheKey(), cacheEntry);
+    }
+
+    private StructureCache.Key createCacheKey() {
+        return session.createStructureKey(SelectedFolder.getUid(message));
     }
 
     /** See {@link Transport#yieldIfDue}. */
@@ -73,7 +154,9 @@ public final class EmailReader implements AutoCloseable {
     }
 
     private void reserveHeader(int sizeBytes) {
-        memory.addBytes(PART_OVERHEAD_BYTES + (long) sizeBytes * MEMORY_PER_HEADER_BYTE);
+        long memoryBytes = PART_OVERHEAD_BYTES + (long) sizeBytes * MEMORY_PER_HEADER_BYTE;
+        memory.addBytes(memoryBytes);
+        headerMemoryBytes += memoryBytes;
     }
 
     SectionCache getSectionCache() {

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.imap.session.StructureCache;
+import org.mailrewind.imap.session.Session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ContentScope;
@@ -18,6 +20,9 @@ public sealed interface FetchItem permits Attribute, SectionItem {
     /** Returns the names of the only header fields that the item reads, or null if it reads other content too. */
     @Nullable
     List<String> listFieldNames();
+
+    /** Whether {@code entry} spares the item the whole email, which its {@linkplain #getScope scope} asks for. */
+    boolean isServedBy(StructureCache.Entry entry, Session session);
 
     /** Whether the item gives the client any of the body, which the undo rules distinguish from metadata. */
     default boolean showsBody() {

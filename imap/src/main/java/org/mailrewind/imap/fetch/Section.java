@@ -1,5 +1,7 @@
 package org.mailrewind.imap.fetch;
 
+import org.mailrewind.imap.session.PartLayout;
+import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,9 @@ final class Section {
             return this == HEADER_FIELDS || this == HEADER_FIELDS_NOT;
         }
     }
+
+    /** The email's bytes from {@code start} to {@code end} exclusive. */
+    record Range(int start, int end) {}
 
     private final List<Integer> path;
     private final Kind kind;
@@ -125,14 +130,18 @@ final class Section {
     /** Returns the part at the section's path, or null if the email has none. */
     @Nullable
     MimePart findPart(MimePart root) {
-        MimePart part = root;
+        return findPart(root, MimePart::getKind, MimePart::getChildren);
+    }
+
+    private <P> @Nullable P findPart(P root, Function<P, MimePart.Kind> getKind, Function<P, List<P>> getChildren) {
+        P part = root;
         for (int i = 0; i < path.size(); i++) {
-            boolean entersEmail = i == 0 || part.getKind() == MimePart.Kind.MESSAGE;
-            MimePart parent = i > 0 && entersEmail ? part.getChildren().getFirst() : part;
+            boolean entersEmail = i == 0 || getKind.apply(part) == MimePart.Kind.MESSAGE;
+            P parent = i > 0 && entersEmail ? getChildren.apply(part).getFirst() : part;
             int number = path.get(i);
-            if (parent.getKind() == MimePart.Kind.MULTIPART
-                    && number <= parent.getChildren().size()) {
-                part = parent.getChildren().get(number - 1);
+            if (getKind.apply(parent) == MimePart.Kind.MULTIPART
+                    && number <= getChildren.apply(parent).size()) {
+                part = getChildren.apply(parent).get(number - 1);
             } else if (entersEmail && number == 1) {
                 // The body of an email that is not multipart is its part 1.
                 part = parent;
@@ -143,23 +152,36 @@ final class Section {
         return part;
     }
 
+    /** Whether the section is a byte range that {@link #findRange} gives. */
+    boolean isPartRange() {
+        return !path.isEmpty() && !kind.selectsFields();
+    }
+
+    /** Returns the bytes that a section with a path is taken from, or null if the email has no such section. */
+    @Nullable
+    Range findRange(PartLayout root) {
+        PartLayout part = findPart(root, PartLayout::kind, PartLayout::children);
+        boolean entersEmail = kind != Kind.CONTENT && kind != Kind.MIME;
+        if (part == null || (entersEmail && part.kind() != MimePart.Kind.MESSAGE)) {
+            return null;
+        }
+        PartLayout source = entersEmail ? part.children().getFirst() : part;
+        return kind == Kind.CONTENT || kind == Kind.TEXT
+                ? new Range(source.bodyStart(), source.end())
+                : new Range(source.headerStart(), source.bodyStart());
+    }
+
     /** Returns the bytes of a section that is not a plain range; none if the email has no such section. */
     ByteBuffer extract(EmailReader email) {
         if (path.isEmpty()) {
             return filterFields(email.getHeaders());
         }
-        MimePart part = findPart(email.getStructure());
-        if (part == null || (kind != Kind.CONTENT && kind != Kind.MIME && part.getKind() != MimePart.Kind.MESSAGE)) {
+        Range range = findRange(email.parseLayout());
+        if (range == null) {
             return ByteBuffer.allocate(0);
         }
-        return switch (kind) {
-            case CONTENT -> part.getBody();
-            case MIME -> part.getHeaderBytes();
-            case HEADER -> part.getChildren().getFirst().getHeaderBytes();
-            case TEXT -> part.getChildren().getFirst().getBody();
-            case HEADER_FIELDS, HEADER_FIELDS_NOT ->
-                filterFields(part.getChildren().getFirst().getHeaders());
-        };
+        ByteBuffer bytes = email.slice(range);
+        return kind.selectsFields() ? filterFields(HeaderBlock.of(bytes)) : bytes;
     }
 
     private ByteBuffer filterFields(HeaderBlock headers) {

@@ -1,5 +1,9 @@
 package org.mailrewind.imap.fetch;
 
+import java.util.Objects;
+import org.mailrewind.imap.session.StructureCache;
+import org.mailrewind.imap.session.PartLayout;
+import org.mailrewind.imap.session.Session;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -79,13 +83,23 @@ record SectionItem(
     }
 
     @Override
+    public boolean isServedBy(StructureCache.Entry entry, Session session) {
+        return entry.layout() != null && usesLayout();
+    }
+
+    /** A download in chunks has the section cache, which needs no request per chunk. */
+    private boolean usesLayout() {
+        return !decodes() && section.isPartRange() && !isLaterChunk();
+    }
+
+    @Override
     public boolean showsBody() {
         return form != Form.BINARY_SIZE && !section.isTopLevelHeader() && section.getKind() != Section.Kind.MIME;
     }
 
     @Override
     public void prepare(EmailReader email) {
-        if (isStreamed() || findCached(email) != null) {
+        if (findStreamedRange(email) != null || findCached(email) != null) {
             return;
         }
         if (section.isTopLevelHeader()) {
@@ -110,8 +124,9 @@ record SectionItem(
             section.write(writer);
         }
         writer.write(partial == null ? " " : "<" + partial.offset() + "> ");
-        if (isStreamed()) {
-            streamRange(writer, email);
+        Section.Range range = findStreamedRange(email);
+        if (range != null) {
+            streamRange(writer, email, range);
             return;
         }
         email.yieldIfDue();
@@ -162,17 +177,21 @@ record SectionItem(
         return decodes() && !section.getPath().isEmpty();
     }
 
-    private boolean isStreamed() {
-        return !decodes() && section.isPlainRange();
+    /** Returns null if the email must be loaded. */
+    private Section.@Nullable Range findStreamedRange(EmailReader email) {
+        MessageInfo message = email.getMessage();
+        if (!decodes() && section.isPlainRange()) {
+            return new Section.Range(
+                    section.getKind() == Section.Kind.TEXT ? message.getHeaderSizeBytes() : 0,
+                    section.getKind() == Section.Kind.HEADER ? message.getHeaderSizeBytes() : message.getSizeBytes());
+        }
+        PartLayout layout = usesLayout() ? email.findCachedLayout() : null;
+        return layout == null ? null : Objects.requireNonNullElse(section.findRange(layout), new Section.Range(0, 0));
     }
 
-    private void streamRange(ResponseWriter writer, EmailReader email) {
-        MessageInfo message = email.getMessage();
-        int sectionStart = section.getKind() == Section.Kind.TEXT ? message.getHeaderSizeBytes() : 0;
-        int sectionEnd =
-                section.getKind() == Section.Kind.HEADER ? message.getHeaderSizeBytes() : message.getSizeBytes();
-        int start = sectionStart + getOffset(sectionEnd - sectionStart);
-        int length = getLength(sectionEnd - start);
+    private void streamRange(ResponseWriter writer, EmailReader email, Section.Range range) {
+        int start = range.start() + getOffset(range.end() - range.start());
+        int length = getLength(range.end() - start);
         writer.beginLiteral(length);
         email.streamRange(start, start + length, writer::writeLiteralBytes);
     }

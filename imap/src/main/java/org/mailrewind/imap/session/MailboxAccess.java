@@ -74,6 +74,10 @@ public final class MailboxAccess {
         }
     }
 
+    Login getLogin() {
+        return login;
+    }
+
     public void beginCommand() {
         mayHaveWritten = false;
         synchronizedFolder = false;

@@ -25,6 +25,7 @@ public final class Session {
             MailboxClient client,
             LoginVerifier loginVerifier,
             MailboxShares mailboxShares,
+            StructureCache structureCache,
             Path spoolDirectory,
             int maxAppendBytes,
             Duration sectionExpiryInterval) {}
@@ -102,6 +103,13 @@ public final class Session {
 
     public SelectedFolder getSelectedFolder() {
         return Objects.requireNonNull(selectedFolder, "no folder is selected");
+    }
+
+    /** Returns the cache key of a message in the selected folder. */
+    public StructureCache.Key createStructureKey(long uid) {
+        Login login = getMailbox().getLogin();
+        return new StructureCache.Key(
+                login.getAddress(), login.getEpoch(), getSelectedFolder().getView().getFolderId(), uid);
     }
 
     public SelectedFolder selectFolder(OpenedFolder folder, boolean readOnly) {
