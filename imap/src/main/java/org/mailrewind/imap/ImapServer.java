@@ -1,12 +1,12 @@
 package org.mailrewind.imap;
 
-import org.mailrewind.imap.session.StructureCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.imap.command.CommandDispatcher;
 import org.mailrewind.imap.session.MailboxShares;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.security.Connection;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.Protocol;

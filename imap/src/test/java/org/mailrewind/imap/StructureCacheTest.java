@@ -88,7 +88,9 @@ class StructureCacheTest {
 
     @Test
     void eachSyntaxGetsItsOwnStructure() throws IOException {
-        assertThat(client.run("FETCH 1 BODYSTRUCTURE").getFirst()).contains("\"boundary\"").doesNotContain("inner");
+        assertThat(client.run("FETCH 1 BODYSTRUCTURE").getFirst())
+                .contains("\"boundary\"")
+                .doesNotContain("inner");
         try (TestClient other = SERVER.logIn(address)) {
             other.run("ENABLE IMAP4rev2");
             other.run("SELECT INBOX");
@@ -113,7 +115,9 @@ class StructureCacheTest {
         List<MailboxRequest> requests = SERVER.takeRequests();
         assertThat(requests)
                 .noneMatch(request -> request.getFetchMessages().getContent() == ContentScope.CONTENT_SCOPE_WHOLE);
-        assertThat(requests.stream().mapToInt(request -> request.getReadEmail().getLength()).sum())
+        assertThat(requests.stream()
+                        .mapToInt(request -> request.getReadEmail().getLength())
+                        .sum())
                 .isLessThanOrEqualTo(maxReadBytes);
     }
 }

@@ -50,6 +50,7 @@ public record Authenticator(MailboxClient client, LoginVerifier verifier) {
         }
         byte[] password = credentials.password().toByteArray();
         Login login = waiter.awaitResult(Login.readCurrent(client, address));
+        login.adoptProof(verifier, password);
         LoginVerifier.Result result = waiter.awaitResult(verifier.verifyLogin(
                 address.getComparisonKey(),
                 password,
@@ -58,6 +59,7 @@ public record Authenticator(MailboxClient client, LoginVerifier verifier) {
                 (name, cost) -> Login.chargeBucket(client, name, cost)));
         return switch (result) {
             case ACCEPTED -> {
+                login.shareProof(verifier, password);
                 login.upgradeWeakHash(verifier, password);
                 yield new Accepted(login);
             }

@@ -1,5 +1,6 @@
 package org.mailrewind.login;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,9 @@ public final class Login {
     /** The epoch of a mailbox whose logins have never been revoked. */
     private static final long INITIAL_EPOCH = 1;
 
+    /** A leader forgets a proof after an hour, and a new leader has none. */
+    private static final Duration PROOF_RENEWAL_INTERVAL = Duration.ofMinutes(10);
+
     private final MailboxClient client;
     private final String address;
     private final String passwordHash;
@@ -38,6 +42,11 @@ public final class Login {
     private volatile long epoch;
 
     private volatile boolean revoked;
+
+    /** The leader's proof until {@link #shareProof}, and then this session's. */
+    private volatile ByteString proof;
+
+    private volatile long proofSharedNanos = System.nanoTime();
 
     /** Verifies the session's password against a hash. Null unless {@link #epoch} is zero and {@link #passwordHash} is weak. */
     private volatile @Nullable Function<String, CompletableFuture<Boolean>> rehashVerifier;
@@ -48,6 +57,7 @@ public final class Login {
         this.passwordHash = account.getPasswordHash();
         this.epochAtLogin = account.getLoginEpoch();
         this.epoch = epochAtLogin;
+        this.proof = account.getLoginProof();
     }
 
     /** Reads the present credentials of the first spelling of {@code address} that has any. */
@@ -80,6 +90,41 @@ public final class Login {
     /** Returns null for an unknown address, a deleted mailbox, an alias and a mailbox without a password. */
     public @Nullable String findPasswordHash() {
         return passwordHash.isEmpty() ? null : passwordHash;
+    }
+
+    /** Lets {@code verifier} skip the hash if any front-end has recently verified {@code password}. */
+    void adoptProof(LoginVerifier verifier, byte[] password) {
+        if (!proof.isEmpty() && !passwordHash.isEmpty()) {
+            verifier.adoptProof(passwordHash, password, proof.toByteArray());
+        }
+    }
+
+    /** Tells the other front-ends, through the shard's leader, that the password is right. It does not wait. */
+    void shareProof(LoginVerifier verifier, byte[] verifiedPassword) {
+        ByteString ownProof = ByteString.copyFrom(verifier.computeProof(passwordHash, verifiedPassword));
+        if (!ownProof.equals(proof)) {
+            proof = ownProof;
+            sendProof(System.nanoTime());
+        }
+    }
+
+    /** Keeps the proof known for as long as the session sends requests. {@code nowNanos} is {@link System#nanoTime}. */
+    public void renewProofIfDue(long nowNanos) {
+        if (nowNanos - proofSharedNanos > PROOF_RENEWAL_INTERVAL.toNanos()) {
+            sendProof(nowNanos);
+        }
+    }
+
+    /** The shard refuses the proof of a revoked login. A failure costs a later login one hash. */
+    private void sendProof(long nowNanos) {
+        proofSharedNanos = nowNanos;
+        if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            var _ = client.call(MailboxRequest.newBuilder()
+                    .setAddress(address)
+                    .setLoginEpoch(epoch)
+                    .setGetAccount(GetAccount.newBuilder().setLoginProof(proof))
+                    .build());
+        }
     }
 
     /** Replaces a weak hash in the background. If that does not happen, a later login tries again. */

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetAddress;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -85,16 +86,28 @@ public final class LoginVerifier implements AutoCloseable {
     private final String decoyHash =
             PasswordHashes.hashPassword(UUID.randomUUID().toString());
 
+    private final byte[] proofKey;
     private final AtomicBoolean isRehashing = new AtomicBoolean();
     private final ThreadPoolExecutor executor;
     private final GuessThrottle throttle;
     private final MeterRegistry registry;
 
+    /** Creates a verifier whose {@linkplain #computeProof proofs} no other accepts. */
     public LoginVerifier(int threadCount, MeterRegistry registry) {
         this(threadCount, registry, System::nanoTime);
     }
 
+    /** Creates a verifier that accepts the {@linkplain #computeProof proofs} of all with the same {@code clusterSecret}. */
+    public LoginVerifier(int threadCount, MeterRegistry registry, String clusterSecret) {
+        this(threadCount, registry, clusterSecret, System::nanoTime);
+    }
+
     LoginVerifier(int threadCount, MeterRegistry registry, LongSupplier nanoClock) {
+        this(threadCount, registry, UUID.randomUUID().toString(), nanoClock);
+    }
+
+    private LoginVerifier(int threadCount, MeterRegistry registry, String clusterSecret, LongSupplier nanoClock) {
+        proofKey = new HmacUtils(HmacAlgorithms.HMAC_SHA_256, clusterSecret).hmac("mailrewind login proof");
         this.registry = registry;
         throttle = new GuessThrottle(nanoClock);
         new SecureRandom().nextBytes(cacheKey);
@@ -105,6 +118,21 @@ public final class LoginVerifier implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(),
                 Thread.ofPlatform().name("login-verifier-", 0).daemon().factory());
+    }
+
+    /**
+     * Returns a proof that {@code password} matches {@code storedHash}, for other front-ends. Pass it on only after an
+     * accepted login, and never store it: with the cluster secret, it tests a guess without the cost of the hash.
+     */
+    public byte[] computeProof(String storedHash, byte[] password) {
+        return computeDigest(proofKey, storedHash, password);
+    }
+
+    /** Spares {@link #verifyLogin} the hashing if {@code proof} is that of these arguments. The limits on guesses still apply. */
+    public void adoptProof(String storedHash, byte[] password, byte[] proof) {
+        if (MessageDigest.isEqual(computeProof(storedHash, password), proof)) {
+            results.put(computeCacheKey(storedHash, password), CompletableFuture.completedFuture(true));
+        }
     }
 
     /** Verifies a login with this front-end's limits alone. */
@@ -195,6 +223,8 @@ public final class LoginVerifier implements AutoCloseable {
             if (verified == null) {
                 AtomicInteger penalty = penalties.get(attempter.client(), _ -> new AtomicInteger());
                 if (executor.getQueue().size() >= MAX_QUEUED_HASHES * (penalty.get() == 0 ? 2 : 1)) {
+                    // A cached right password would have been accepted, so this reply also tests a guess.
+                    throttle.chargeAttempt(attempter, buckets);
                     return CompletableFuture.completedFuture(Result.THROTTLED);
                 }
                 verified = submitHash(penalty, password, storedHash == null ? decoyHash : storedHash);
@@ -251,8 +281,12 @@ public final class LoginVerifier implements AutoCloseable {
     }
 
     private String computeCacheKey(String scope, byte[] password) {
-        return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, cacheKey)
-                .hmacHex(scope + "\0" + HexFormat.of().formatHex(password));
+        return HexFormat.of().formatHex(computeDigest(cacheKey, scope, password));
+    }
+
+    private static byte[] computeDigest(byte[] key, String scope, byte[] password) {
+        return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, key)
+                .hmac(scope + "\0" + HexFormat.of().formatHex(password));
     }
 
     private CompletableFuture<Boolean> submitHash(AtomicInteger penalty, byte[] password, String hash) {

@@ -52,8 +52,8 @@ final class FrontendNode {
         NettyTransport transport = context.createTransport();
         ShardClient shardClient = context.createShardClient(transport);
         transport.requirePeerLevel(shardClient::getFeatureLevel);
-        LoginVerifier loginVerifier =
-                context.register(new LoginVerifier(Math.max(1, context.coreCount / 2), context.registry));
+        LoginVerifier loginVerifier = context.register(new LoginVerifier(
+                Math.max(1, context.coreCount / 2), context.registry, context.credentials.clusterSecret()));
         Path spoolDirectory =
                 Files.createDirectories(configuration.dataDirectory().resolve("spool"));
         MailSettings mail = configuration.mail();

@@ -1,6 +1,5 @@
 package org.mailrewind.imap.command;
 
-import org.mailrewind.imap.session.StructureCache;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -26,6 +25,7 @@ import org.mailrewind.imap.session.Extension;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.session.UidBitmap;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
@@ -131,7 +131,8 @@ final class FetchCommand implements Command {
 
     /** Returns whether nearly all of {@code uids} can be answered without their whole emails. */
     private boolean hasCachedStructures(Session session, UidSet uids) {
-        List<FetchItem> parsingItems = items.stream().filter(FetchCommand::needsWholeEmail).toList();
+        List<FetchItem> parsingItems =
+                items.stream().filter(FetchCommand::needsWholeEmail).toList();
         // A small email arrives with its page, so that \Seen can be stored before its response.
         boolean requiresLayout = items.stream().anyMatch(FetchItem::setsSeen);
         StructureCache cache = session.getServices().structureCache();

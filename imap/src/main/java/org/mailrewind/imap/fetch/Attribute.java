@@ -1,13 +1,13 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.imap.session.StructureCache;
-import org.mailrewind.imap.session.Session;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.session.SelectedFolder;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapDates;
 import org.mailrewind.imap.syntax.ImapException;

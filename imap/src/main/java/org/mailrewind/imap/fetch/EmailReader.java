@@ -1,9 +1,5 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.imap.session.StructureCache;
-import org.mailrewind.imap.session.PartLayout;
-import org.mailrewind.imap.session.SelectedFolder;
-import org.mailrewind.imap.syntax.ResponseWriter;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -13,9 +9,13 @@ import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.session.Extension;
 import org.mailrewind.imap.session.MemoryAccount;
 import org.mailrewind.imap.session.PageMemory;
+import org.mailrewind.imap.session.PartLayout;
 import org.mailrewind.imap.session.SectionCache;
+import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.session.Transport;
+import org.mailrewind.imap.syntax.ResponseWriter;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.MimePart;
@@ -97,7 +97,9 @@ public final class EmailReader implements AutoCloseable {
     /** Returns null unless a large email has been parsed by an earlier reader, and not by this one. */
     @Nullable
     PartLayout findCachedLayout() {
-        return structure != null || message.getSizeBytes() < MIN_LAYOUT_EMAIL_BYTES ? null : getCacheEntry().layout();
+        return structure != null || message.getSizeBytes() < MIN_LAYOUT_EMAIL_BYTES
+                ? null
+                : getCacheEntry().layout();
     }
 
     /** Loads what {@link #writeStructure} needs. */
@@ -108,8 +110,10 @@ public final class EmailReader implements AutoCloseable {
         }
         MimePart root = getStructure();
         if (headerMemoryBytes <= MAX_CACHED_HEADER_MEMORY_BYTES) {
-            byte[] text = ResponseWriter.encode(writer -> createStructureWriter(writer, syntax).write(root));
-            updateCacheEntry(new StructureCache.Text(syntax, text), getCacheEntry().layout());
+            byte[] text = ResponseWriter.encode(
+                    writer -> createStructureWriter(writer, syntax).write(root));
+            updateCacheEntry(
+                    new StructureCache.Text(syntax, text), getCacheEntry().layout());
         }
     }
 

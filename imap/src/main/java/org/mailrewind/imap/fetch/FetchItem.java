@@ -1,11 +1,11 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.imap.session.StructureCache;
-import org.mailrewind.imap.session.Session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;

@@ -1,14 +1,14 @@
 package org.mailrewind.imap.fetch;
 
-import org.mailrewind.imap.session.PartLayout;
-import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.imap.session.PartLayout;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;

@@ -1,19 +1,19 @@
 package org.mailrewind.imap.fetch;
 
-import java.util.Objects;
-import org.mailrewind.imap.session.StructureCache;
-import org.mailrewind.imap.session.PartLayout;
-import org.mailrewind.imap.session.Session;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.MessageInfo;
+import org.mailrewind.imap.session.PartLayout;
+import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.syntax.CommandReader;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;

@@ -305,6 +305,7 @@ public final class MailboxAccess {
 
     CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
         sentRequest = true;
+        login.renewProofIfDue(System.nanoTime());
         MailboxRequest addressed = request.setAddress(login.getAddress())
                 .setLoginEpoch(login.getEpoch())
                 .setClientAddress(clientAddress)

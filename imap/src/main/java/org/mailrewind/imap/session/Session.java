@@ -109,7 +109,10 @@ public final class Session {
     public StructureCache.Key createStructureKey(long uid) {
         Login login = getMailbox().getLogin();
         return new StructureCache.Key(
-                login.getAddress(), login.getEpoch(), getSelectedFolder().getView().getFolderId(), uid);
+                login.getAddress(),
+                login.getEpoch(),
+                getSelectedFolder().getView().getFolderId(),
+                uid);
     }
 
     public SelectedFolder selectFolder(OpenedFolder folder, boolean readOnly) {

@@ -2,7 +2,6 @@ package org.mailrewind.imap.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.mailrewind.imap.session.StructureCache;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.session.MailboxShares;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.session.StructureCache;
 import org.mailrewind.imap.session.Transport;
 import org.mailrewind.imap.syntax.ResponseWriter;
 import org.mailrewind.security.LoginVerifier;
@@ -41,7 +41,13 @@ class SectionItemTest {
         ResponseWriter writer = new ResponseWriter(ByteBuf::release);
         try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
             Session.Services services = new Session.Services(
-                    _ -> new CompletableFuture<>(), verifier, new MailboxShares(1), new StructureCache(), directory, 1, Duration.ofHours(1));
+                    _ -> new CompletableFuture<>(),
+                    verifier,
+                    new MailboxShares(1),
+                    new StructureCache(),
+                    directory,
+                    1,
+                    Duration.ofHours(1));
             try (EmailReader email = new EmailReader(new Session(services, transport), message)) {
                 for (int index = 0; index < 3; index++) {
                     transportCalls.clear();

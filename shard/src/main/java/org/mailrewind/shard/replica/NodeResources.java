@@ -44,6 +44,7 @@ public final class NodeResources implements AutoCloseable {
     /** The shards that defer writes, because a forced recovery has left them one copy. */
     public final Set<Integer> deferringShards = ConcurrentHashMap.newKeySet();
 
+    public final LoginProofs loginProofs = new LoginProofs();
     public final ClockQuorum clockQuorum;
     public final MeterRegistry registry;
     public final Counter appliedVerbs;

@@ -22,6 +22,7 @@ import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
 import org.mailrewind.shard.query.FetchPage;
 import org.mailrewind.shard.query.MailboxQueries;
+import org.mailrewind.shard.replica.LoginProofs;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.Proposer.Priority;
 import org.mailrewind.shard.replica.RequestDeadline;
@@ -37,6 +38,7 @@ public final class MailboxService {
     private final WorkerPool pool;
     private final EmailIntake emailIntake;
     private final WriteLimiter writeLimiter;
+    private final LoginProofs loginProofs;
     private final LoginBuckets loginBuckets = new LoginBuckets();
     private final RecipientDeferrals recipientDeferrals = new RecipientDeferrals();
     private final SessionActivity sessionActivity = new SessionActivity(System::nanoTime);
@@ -44,6 +46,7 @@ public final class MailboxService {
     public MailboxService(ServingReplica replica, NodeResources resources) {
         this.replica = replica;
         this.pool = resources.requestPool;
+        this.loginProofs = resources.loginProofs;
         this.emailIntake = new EmailIntake(replica, resources);
         this.writeLimiter = new WriteLimiter(pool);
     }
@@ -64,8 +67,10 @@ public final class MailboxService {
             sessionActivity.recordRequest(id);
         }
         return switch (request.getOperationCase()) {
-            case GET_ACCOUNT,
-                    LIST_FOLDERS,
+            case GET_ACCOUNT ->
+                read(id, request)
+                        .thenApply(response -> loginProofs.exchangeProof(id, request.getGetAccount(), response));
+            case LIST_FOLDERS,
                     LIST_SCRIPTS,
                     GET_SCRIPT,
                     OPEN_FOLDER,
