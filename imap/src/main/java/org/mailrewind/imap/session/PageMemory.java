@@ -7,7 +7,6 @@ import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.FetchMessagesOrBuilder;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.model.proto.ShownLevel;
 
 /**
  * Sizes and accounts for the pages of messages that one session holds. A client decides how long they are held, so all
@@ -57,8 +56,7 @@ public final class PageMemory implements AutoCloseable {
         for (MessageInfo message : page) {
             pageBytes += MESSAGE_OVERHEAD_BYTES + message.getSerializedSize();
         }
-        boolean readsAhead = !lastPage && request.getShow() != ShownLevel.SHOWN_LEVEL_BODY;
-        account.raiseTo(readsAhead ? pageBytes * READ_AHEAD_PAGE_COUNT : pageBytes);
+        account.raiseTo(lastPage ? pageBytes : pageBytes * READ_AHEAD_PAGE_COUNT);
     }
 
     /** Returns the second argument of {@link MailboxClient#callPaced}. A new request ends the previous response's use. */

@@ -13,6 +13,7 @@ import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.ConfirmSeenRequest;
+import org.mailrewind.client.proto.ContentScope;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FindMessages;
@@ -318,8 +319,9 @@ public final class SelectedFolder {
     /** Reads {@code request} in pages. The last is passed on after every change up to its state was received. */
     public void fetchPages(FetchMessages.Builder request, UidSet uids, PageConsumer consumer) {
         request.setFolderId(view.getFolderId());
-        // A body that is read ahead would count as shown, though the client may never receive it.
-        boolean readsAhead = request.getChangedSince() == 0 && request.getShow() != ShownLevel.SHOWN_LEVEL_BODY;
+        boolean readsAhead = request.getChangedSince() == 0
+                && (request.getShow() != ShownLevel.SHOWN_LEVEL_BODY
+                        || request.getContent() == ContentScope.CONTENT_SCOPE_WHOLE);
         readPages(
                 uids,
                 batch -> MailboxRequest.newBuilder().setFetchMessages(request.setUids(batch)),
@@ -405,8 +407,31 @@ public final class SelectedFolder {
 
     private UidSet readAhead(FetchMessages request, UidSet uids, int pageMessageCount, PageConsumer consumer) {
         pending.markBehind();
-        return new ReadAhead(session.getMailbox()::startCall, request, uids, view.intersect(uids), pageMessageCount)
-                .readPages(messages -> consumer.accept(messages, false));
+        // A body that is read ahead must not count as shown, because the client may never receive it.
+        boolean defersShowing = request.getShow() == ShownLevel.SHOWN_LEVEL_BODY;
+        FetchMessages earlyRequest =
+                defersShowing ? request.toBuilder().clearShow().build() : request;
+        return new ReadAhead(
+                        session.getMailbox()::startCall, earlyRequest, uids, view.intersect(uids), pageMessageCount)
+                .readPages(messages -> {
+                    if (defersShowing) {
+                        showPage(request, new PrefetchedPage(messages), consumer);
+                    } else {
+                        consumer.accept(messages, false);
+                    }
+                });
+    }
+
+    /** Fetches the messages of {@code page} as {@code request} asks, except for their content. */
+    private void showPage(FetchMessages request, PrefetchedPage page, PageConsumer consumer) {
+        FetchMessages.Builder metadataRequest = request.toBuilder().clearContent();
+        readPages(
+                page.getUids(),
+                batch -> MailboxRequest.newBuilder().setFetchMessages(metadataRequest.setUids(batch)),
+                (response, rest) -> {
+                    consumer.accept(page.addContent(response.getMessages().getMessagesList()), false);
+                    return rest;
+                });
     }
 
     /** Receives the pages of a read. */
