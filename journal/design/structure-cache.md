@@ -36,7 +36,14 @@ The shard and the front-end took turns, each with about half of the time, becaus
 pages are read ahead without showing them. Just before a page is sent, a second request without content shows its messages, and only those
 that it returns are sent. So the log has the same `Fetch` verbs as before.
 
-DOWNLOAD
+| Repeated download, alternately: mean of three | Before | After |
+| --- | --- | --- |
+| Round 1 | 1,139 ms | 1,034 ms |
+| Round 2 | 1,396 ms | 1,203 ms |
+| Round 3 | 1,246 ms | 828 ms |
+
+That is 9 to 34% less time, for up to 15% more CPU time. Three earlier rounds beside a build gave 2 to 44% less. The one first download, with cold code, took 2,620 ms
+against 2,415. The later build also had [write-behind](write-behind.md), which did not speed up downloads by itself. The target of Dovecot's rate is missed.
 
 Of the shard's request threads, a third is Zstandard and a quarter reads segment files, of which `open` is a third. The front-end spends half of
 its time in the kernel, passing 32 KiB pieces to the event loop. Neither was changed.
