@@ -50,6 +50,6 @@ rspamd_config:register_symbol({
   type = 'prefilter',
   score = 10,
   callback = function(task)
-    return task:get_subject() == 'Blocklisted'
+    return task:get_subject() == (rspamd_config:get_module_opt('blocklist', 'subject') or 'Blocklisted')
   end,
 })

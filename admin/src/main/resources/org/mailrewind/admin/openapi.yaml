@@ -911,6 +911,7 @@ components:
         notice: {$ref: "#/components/schemas/NoticeWording", description: Only in requests}
         rescan: {type: boolean, description: Asks the spam scanner again. Needs the node setting `scanner.url`.}
         user_filter: {type: [string, "null"], description: The user's own Sieve script that should have run. The scope must be one mailbox.}
+        rescore: {type: boolean, description: Scores the recorded symbols instead of scanning where that is possible. Implies `rescan`.}
         rescan_if: {type: string, maxLength: 8192, description: A Sieve test that selects the deliveries. Implies `rescan`.}
         superseding_filter_version: {type: [integer, "null"], readOnly: true, description: A filter that was set after the repair and ends the range of its filter}
         override_later_filters:
@@ -929,6 +930,7 @@ components:
         selected: {type: integer, description: The deliveries that get new header fields}
         reused: {type: boolean, description: The answers are those of an earlier revision of the repair. Setting the same repair again discards them.}
         unknown_client: {type: integer, description: The deliveries that keep their fields because the client or another input of their first scan is unknown. It can grow until the rescan is done}
+        rescored: {type: integer, description: Those of `scans_done` that used recorded symbols. It omits those from before a change of leader.}
         scans_done: {type: integer}
         scans_total: {type: integer, description: One for each email and shard}
         seconds_left: {type: [number, "null"], description: Null until a scan has been timed}

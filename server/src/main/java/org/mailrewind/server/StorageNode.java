@@ -138,6 +138,12 @@ final class StorageNode {
                 .description("How far the backup of the groups that this node leads is behind; NaN without a backup")
                 .baseUnit("seconds")
                 .register(context.registry);
+        undo.shareScans(
+                rpcServer,
+                transport.getClient(),
+                () -> Topologies.listStorageNodes(agent.getTopology()).stream()
+                        .map(Topologies::getAddress)
+                        .toList());
         agent.start();
         shards.startHashWrapping(PasswordHashes::wrapIfWeak);
         context.register(

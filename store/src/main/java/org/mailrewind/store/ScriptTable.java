@@ -6,6 +6,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.ScriptEntry;
@@ -58,6 +59,19 @@ public final class ScriptTable {
     /** Returns the source of a script in a retained set. */
     public String readSource(long version) {
         return new String(getContent(Keys.SCRIPT_SOURCE, version), UTF_8);
+    }
+
+    /** Returns whether the source of any script in a retained set matches {@code predicate}. */
+    public boolean hasMatchingSource(Predicate<String> predicate) {
+        try (Cursor cursor =
+                mailbox.rows.scan(STATE, getKey(Keys.SCRIPT_SOURCE, 0), getKey(Keys.SCRIPT_SOURCE, Long.MAX_VALUE))) {
+            while (cursor.next()) {
+                if (predicate.test(readSource(Keys.decode(cursor.getKey()).readOrdered()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Stores a source for the set that the verb at position {@code version} creates. */

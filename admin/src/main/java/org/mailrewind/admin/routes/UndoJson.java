@@ -128,6 +128,7 @@ final class UndoJson {
                 .put("reused", undo.getRepair().getRescan().getId() < undo.getRepairRevision())
                 .put("selected", rescan.getSelectedDeliveries())
                 .put("unknown_client", rescan.getUnknownClientDeliveries())
+                .put("rescored", rescan.getRescored())
                 .put("scans_done", rescan.getScansDone())
                 .put("scans_total", rescan.getScansTotal())
                 .put("seconds_left", rescan.hasRemainingMs() ? rescan.getRemainingMs() / 1e3 : null)
@@ -253,6 +254,7 @@ final class UndoJson {
                         "superseding_filter_version",
                         repair.getSupersedingFilterVersion() == 0 ? null : repair.getSupersedingFilterVersion())
                 .put("rescan", repair.hasRescan())
+                .put("rescore", repair.getRescan().getRescore())
                 .put("rescan_if", Json.toNullIfEmpty(repair.getRescan().getCondition()))
                 .put("since", Json.toNullIfEmpty(Names.formatPoint(repair.getSince())))
                 .put("until", Json.toNullIfEmpty(Names.formatPoint(repair.getUntil())));

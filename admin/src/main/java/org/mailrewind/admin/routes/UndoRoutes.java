@@ -61,6 +61,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             "user_filter",
             "rescan",
             "rescan_if",
+            "rescore",
             "since",
             "until",
             "cancel_operations",
@@ -310,12 +311,19 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         fields.findText("until")
                 .ifPresent(text -> repair.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));
         Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);
-        if (fields.getBoolean("rescan", condition.isPresent())) {
+        boolean isRescore = fields.getBoolean("rescore", false);
+        if (fields.getBoolean("rescan", condition.isPresent() || isRescore)) {
             if (!hasScanner) {
-                throw ApiException.invalid("a rescan needs the setting scanner.url on every storage node");
+                throw ApiException.invalid((isRescore ? "a rescore" : "a rescan")
+                        + " needs the setting scanner.url on every storage node");
             }
             backend.checkUpgraded("a rescan");
-            repair.setRescan(Rescan.newBuilder().setCondition(condition.orElse("")));
+            if (isRescore) {
+                backend.checkUpgradeFinished("a rescore");
+            }
+            repair.setRescan(Rescan.newBuilder().setRescore(isRescore).setCondition(condition.orElse("")));
+        } else if (isRescore) {
+            throw ApiException.invalid("the field 'rescore' contradicts 'rescan': false");
         } else if (condition.isPresent()) {
             throw ApiException.invalid("the field 'rescan_if' contradicts 'rescan': false");
         }

@@ -15,8 +15,8 @@ import { getOpenUndo, state } from "./monitor.js";
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
- *   revertUndos: string[], rescan: boolean, rescanIf: string, sentAt?: string, isPrepared?: boolean,
- *   deselectedIds?: string[]}} Draft
+ *   revertUndos: string[], rescan: boolean, rescore: boolean, rescanIf: string, sentAt?: string,
+ *   isPrepared?: boolean, deselectedIds?: string[]}} Draft
  */
 
 /**
@@ -41,6 +41,7 @@ const EMPTY_DRAFT = {
   cancelClients: "",
   revertUndos: [],
   rescan: false,
+  rescore: false,
   rescanIf: "",
 };
 
@@ -82,6 +83,7 @@ export function createDraft({ to, mailboxes, domains, repair, repair_set_at: sen
     cancelClients: repair.cancel_clients.join(", "),
     revertUndos: repair.revert_undos,
     rescan: repair.rescan,
+    rescore: repair.rescore,
     rescanIf: repair.rescan_if ?? "",
   };
 }
@@ -254,6 +256,7 @@ export function buildRepairRequest(draft) {
     cancel_clients: splitList(draft.cancelClients),
     revert_undos: draft.revertUndos.toSorted(),
     rescan: draft.rescan || null,
+    rescore: (draft.rescan && draft.rescore) || null,
     rescan_if: (draft.rescan && draft.rescanIf) || null,
   };
 }

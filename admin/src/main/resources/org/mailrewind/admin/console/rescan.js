@@ -15,7 +15,7 @@ import { getDraft, updateDraft } from "./draft.js";
 import { formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 
 export function renderRescanRepair() {
-  const { rescan, rescanIf } = getDraft();
+  const { rescan, rescore, rescanIf } = getDraft();
   const condition = createTextInput({
     name: "rescanIf",
     placeholder: 'header :contains "X-Spamd-Result" "FAULTY_SYMBOL"',
@@ -23,13 +23,21 @@ export function renderRescanRepair() {
     disabled: !rescan,
   });
   condition.addEventListener("input", () => updateDraft({ rescanIf: condition.value.trim() }));
+  const rescoreOption = renderCheckbox(
+    "Rescore the recorded symbols. This is faster, and repairs only a wrong weight, threshold or composite.",
+    rescore,
+    (checked) => updateDraft({ rescore: checked }),
+  );
+  rescoreOption.hidden = !rescan;
   return renderCard(
     "Spam scanner",
     null,
     renderCheckbox("Rescan the deliveries, and filter them by the new result", rescan, (checked) => {
       condition.disabled = !checked;
+      rescoreOption.hidden = !checked;
       updateDraft({ rescan: checked });
     }),
+    rescoreOption,
     renderField("Only if this Sieve test holds", condition, "Without a test, every delivery in the range is scanned."),
   );
 }

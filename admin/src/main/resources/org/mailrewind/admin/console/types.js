@@ -45,13 +45,13 @@
  * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
  *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean, rescan: boolean,
  *   superseding_filter_version: number | null,
- *   rescan_if: string | null}} Repair
+ *   rescore: boolean, rescan_if: string | null}} Repair
  */
 
 /**
  * @typedef {{state: "counting" | "estimated" | "scanning" | "paused" | "done", selected: number,
  *   unknown_client: number, scans_done: number, scans_total: number, seconds_left: number | null,
- *   error: string | null}} Rescan
+ *   rescored: number, error: string | null}} Rescan
  */
 
 /** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "committed" | "aborted"} UndoState */

@@ -75,6 +75,7 @@ export function renderRepairSummary(undo) {
     ["Override later filters", repair.override_later_filters && "Yes"],
     ["Active filter", renderFilterOutcome(undo)],
     ["Rescan", undo.rescan && describeRescanCounts(undo.rescan)],
+    ["Rescored", repair.rescore && undo.rescan && formatQuantity(undo.rescan.rescored, "email")],
     ["Rescan if", repair.rescan_if],
     ["Repair from", repair.since],
     ["Repair until", repair.until],

@@ -20,6 +20,10 @@ final class RescanText {
             return "\nRescan: counting the selected deliveries.\n";
         }
         String text = "\nRescan: " + formatProgress(rescan) + ".\n";
+        if (rescan.path("rescored").asLong() > 0) {
+            text += "Rescored from recorded symbols: "
+                    + formatCount(rescan.path("rescored").asLong()) + ".\n";
+        }
         if (rescan.path("reused").asBoolean()) {
             text +=
                     "The scans of an earlier revision are kept. If the scanner has changed since, repeat this `undo repair`.\n";

@@ -92,6 +92,12 @@ final class UndoCommands extends BaseCommand {
         String rescanCondition;
 
         @Option(
+                names = "--rescore",
+                description =
+                        "Like --rescan, but score the recorded symbols instead of the emails. For a wrong weight, threshold or composite.")
+        boolean rescore;
+
+        @Option(
                 names = "--since",
                 paramLabel = "POINT",
                 description =
@@ -154,6 +160,7 @@ final class UndoCommands extends BaseCommand {
                     .put("user_filter", userFilterFile == null ? null : readTextFile(userFilterFile))
                     .put("override_later_filters", overrideLaterFilters ? true : null)
                     .put("rescan", rescan ? true : null)
+                    .put("rescore", rescore ? true : null)
                     .put("rescan_if", rescanCondition)
                     .put("since", since)
                     .put("until", until);

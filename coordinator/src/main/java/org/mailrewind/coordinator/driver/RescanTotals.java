@@ -23,6 +23,7 @@ final class RescanTotals {
                     .setSelectedDeliveries(total.getSelectedDeliveries() + shard.getSelectedDeliveries())
                     .setUnknownClientDeliveries(total.getUnknownClientDeliveries() + shard.getUnknownClientDeliveries())
                     .setScansTotal(total.getScansTotal() + shard.getScansTotal())
+                    .setRescored(total.getRescored() + shard.getRescored())
                     .setScansDone(total.getScansDone() + shard.getScansDone());
             if (total.getError().isEmpty() && !shard.getError().isEmpty()) {
                 total.setError("node " + progress.getNode() + ": " + shard.getError());

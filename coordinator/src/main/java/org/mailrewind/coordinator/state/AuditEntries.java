@@ -176,6 +176,7 @@ final class AuditEntries {
         if (repair.hasRescan()) {
             String condition = repair.getRescan().getCondition();
             detail.append(condition.isEmpty() ? " --rescan" : " --rescan-if " + condition.replaceAll("\\p{Cc}+", " "));
+            detail.append(repair.getRescan().getRescore() ? " --rescore" : "");
         }
         if (repair.hasSince()) {
             detail.append(" --since ").append(Names.formatPoint(repair.getSince()));

@@ -16,6 +16,10 @@ final class RescanReuse {
         if (!undo.getRepair().hasRescan() || !revised.hasRescan() || undo.getOversizedMailboxesCount() > 0) {
             return false;
         }
+        // The filter decides which emails a rescore scans.
+        if (revised.getRescan().getRescore()) {
+            return false;
+        }
         Repair.Builder previous = undo.getRepair().toBuilder();
         previous.getRescanBuilder().setId(revised.getRescan().getId());
         return previous.getRescan().equals(revised.getRescan())

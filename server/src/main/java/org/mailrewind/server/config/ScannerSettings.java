@@ -19,7 +19,11 @@ public record ScannerSettings(
         @Setting("The keys that rspamd used earlier in the retention window.")
         List<Path> previousKeyFiles,
 
-        @Setting(value = "The scans that this node has in flight.", defaultValue = "8", minimum = 1)
+        @Setting(
+                value =
+                        "The most scans that this node has in flight. It uses fewer if more would only raise the scanner's latency.",
+                defaultValue = "64",
+                minimum = 1)
         int concurrency,
 
         @Setting(value = "The time after which a scan is abandoned and retried.", defaultValue = "20s")

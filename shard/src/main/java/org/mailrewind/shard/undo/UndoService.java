@@ -8,7 +8,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.pacing.LoadSampler;
@@ -64,6 +68,11 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
                 new Pacer(options.workerCount(), () -> 0),
                 MemoryBudget.PROCESS,
                 registry);
+    }
+
+    /** Lets rescans share their answers with the {@code storageNodes}, which every node must list in the same order. */
+    public void shareScans(RpcServer server, RpcClient client, Supplier<List<NodeAddress>> storageNodes) {
+        scanner.shareScans(server, client, storageNodes);
     }
 
     @Override

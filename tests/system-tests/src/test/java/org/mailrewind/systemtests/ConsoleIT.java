@@ -187,6 +187,10 @@ class ConsoleIT {
         browser.replaceValue("rescanIf", "misspelled");
         browser.clickElement("button", "Replay and preview");
         browser.waitForText("[role='alert']", "The rescan condition is not a Sieve test");
+        browser.replaceValue("rescanIf", "true");
+        browser.clickElement("label", "Rescore the recorded symbols");
+        browser.clickElement("button", "Replay and preview");
+        browser.waitForText("[role='alert']", "a rescore needs the setting scanner.url");
         assertThat(getUndoState()).isEqualTo("replayed");
     }
 

@@ -37,6 +37,7 @@ class DistributionIT {
                 "monitoring/alerts.yaml",
                 "completion/mailrewind",
                 "rspamd/mailrewind.lua",
+                "rspamd/mailrewind/record.lua",
                 "docs/guide/install.md")) {
             assertThat(root.resolve(file)).isNotEmptyFile();
         }

@@ -181,6 +181,103 @@ class RelayGuideIT {
     }
 
     @Test
+    void emailForSeveralShardsIsScannedOnce() throws Exception {
+        sendEmail(CLUSTER.createMailboxes(8), Emails.build(HIDDEN_RECIPIENTS, "Newsletter"));
+        int lineCount = rspamd.listScans().size();
+        restartRspamd(9, RspamdInstance.KEY);
+
+        JsonNode undo = runRescan();
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(8);
+        assertThat(undo.at("/rescan/scans_total").asInt()).isGreaterThan(1);
+        assertThat(rspamd.listScans()).hasSize(lineCount);
+    }
+
+    @Test
+    void rescoreRestoresClippedAndRemovedSymbols() throws Exception {
+        String user = CLUSTER.createMailbox();
+        restartRspamd(9, RspamdInstance.KEY, """
+                group "topics" { max_score = 1; symbols { LOTTERY { weight = 10; } } }
+                composites { WRONG { expression = "NEWSLETTER & MIME_TRACE | NEWSLETTER & RCPT_COUNT_ONE"; score = 8; } }
+                """);
+        for (int index = 0; index < 8; index++) {
+            sendEmail(List.of(user), Emails.build(user, "Newsletter " + index));
+            sendEmail(List.of(user), Emails.build(user, "Lottery " + index));
+        }
+        sendEmail(List.of(user), Emails.build(user, "Rewrite newsletter"));
+        sendEmail(List.of(user, RspamdInstance.EXEMPT_RECIPIENT), Emails.build(user, "Lottery exempt"));
+        restartRspamd(0.5, RspamdInstance.KEY);
+        String filter = CLUSTER.writeFile(RelayGuide.readCodeBlock("fileinto") + """
+                elsif allof (header :contains "X-Spamd-Result" "NEWSLETTER(0.50)[]",
+                             header :contains "X-Spamd-Result" "RCPT_COUNT_ONE(0.00)[1]") { fileinto "Archive"; }
+                """);
+
+        JsonNode undo =
+                CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--filter", filter, "--yes");
+
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(16);
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("Junk")).hasSize(8).allMatch(subject -> subject.matches("Lottery \\d"));
+            assertThat(client.listSubjects("Archive"))
+                    .filteredOn(subject -> subject.startsWith("Newsletter"))
+                    .hasSize(8);
+        }
+        assertThat(runRescan().get("changes").asInt()).isZero();
+    }
+
+    @Test
+    void rescoreScansWhatItWouldDiscard() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Newsletter"));
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        restartRspamd(9, RspamdInstance.KEY);
+        String filter = CLUSTER.writeFile("if header :is \"X-Spam\" \"Yes\" { discard; }");
+
+        JsonNode undo =
+                CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--filter", filter, "--yes");
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(1);
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void rescoreScansOnlyForUsersWhoseScriptsCouldDiscard() throws Exception {
+        List<String> users = CLUSTER.createMailboxes(2);
+        String filingScript = CLUSTER.writeFile("require \"fileinto\"; fileinto \"Archive\";");
+        CLUSTER.run("sieve", "put", users.getFirst(), "--name=main", filingScript, "--activate");
+        CLUSTER.run(
+                "sieve",
+                "put",
+                users.getLast(),
+                "--name=main",
+                CLUSTER.writeFile("if false { DISCARD; }"),
+                "--activate");
+        for (String user : users) {
+            sendEmail(List.of(user), Emails.build(user, "Newsletter"));
+        }
+        CLUSTER.run("sieve", "put", users.getLast(), "--name=main", filingScript);
+        restartRspamd(9, RspamdInstance.KEY);
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--rescore", "--yes");
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(2);
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void rescoreIsRefusedAfterARuleHasChanged() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Blocklisted"));
+        restartRspamd(0.5, RspamdInstance.KEY, "blocklist { subject = other; }");
+
+        assertThat(CLUSTER.execute("undo", "run", "--to", point, "--rescore", "--yes")
+                        .stderr())
+                .contains("is aborted", "BLOCKLISTED", user, "--rescan");
+
+        assertThat(runRescan().get("changes").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void blindCopiesWithoutARecordAreListedInEveryShard() throws Exception {
         List<String> users = CLUSTER.createMailboxes(4);
         restartRspamd(0.5, "");
@@ -283,8 +380,13 @@ class RelayGuideIT {
     }
 
     private void restartRspamd(double newsletterScore, String key) throws IOException {
+        restartRspamd(newsletterScore, key, "");
+    }
+
+    private void restartRspamd(double newsletterScore, String key, String furtherSettings) throws IOException {
         rspamd.close();
-        rspamd = new RspamdInstance(directory.resolve("rspamd"), RSPAMD_PORT, MILTER_PORT, newsletterScore, key);
+        rspamd = new RspamdInstance(
+                directory.resolve("rspamd"), RSPAMD_PORT, MILTER_PORT, newsletterScore, key, furtherSettings);
     }
 
     private JsonNode runRescan(String... scope) throws IOException {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.security.MessageDigest;
@@ -26,7 +25,7 @@ import org.mailrewind.shard.undo.state.ScannerFields;
 
 /** An email's first scan, restored byte for byte from the stored email and its {@link ScanRecord}. */
 final class RecordedScan {
-    private static final String QUEUE_ID_HEADER = "Queue-ID";
+    private static final ByteString QUEUE_ID_PREFIX = ByteString.copyFromUtf8("Queue-ID:");
     private static final Pattern ID_CLAUSE = Pattern.compile("\\sid\\s+([^\\s;]+)");
 
     /** An answer replaces all fields of a name, and the MTA or the front-end adds or renames these after the scan. */
@@ -34,50 +33,72 @@ final class RecordedScan {
             Pattern.compile("Received|Return-Path|Delivered-To|X-Mailrewind-.*", Pattern.CASE_INSENSITIVE);
 
     private final ScanRecord record;
-    private final ScanRequest request;
-    private final HeaderBlock originalHeader;
-    private final FirstScan firstScan;
+    private final byte[] originalHeader;
+    private final HeaderBlock storedHeader;
 
-    private RecordedScan(ScanRecord record, ScanRequest request, HeaderBlock originalHeader, FirstScan firstScan) {
+    private RecordedScan(ScanRecord record, byte[] originalHeader, HeaderBlock storedHeader) {
         this.record = record;
-        this.request = request;
         this.originalHeader = originalHeader;
-        this.firstScan = firstScan;
+        this.storedHeader = storedHeader;
     }
 
-    /** Returns null if {@code record} is that of another SMTP transaction or of other content. */
+    /** Returns null if {@code record} is that of another SMTP transaction, or of another header than {@code input}. */
     static @Nullable RecordedScan restore(ScanRecord record, ScanInput input) {
-        List<Map.Entry<String, String>> headers = new ArrayList<>();
         String queueId = "";
         for (ByteString line : record.getRequestHeadersList()) {
-            String[] parts = line.toStringUtf8().split(":", 2);
-            headers.add(Map.entry(parts[0], parts[1]));
-            queueId = parts[0].equals(QUEUE_ID_HEADER) ? parts[1] : queueId;
+            queueId = line.startsWith(QUEUE_ID_PREFIX)
+                    ? line.substring(QUEUE_ID_PREFIX.size()).toStringUtf8()
+                    : queueId;
         }
         if (ID_CLAUSE.matcher(input.received()).results().map(id -> id.group(1)).noneMatch(queueId::equals)) {
             return null;
         }
-        int headerSize =
-                HeaderBlock.findEnd(input.content().asReadOnlyByteBuffer().slice());
-        HeaderBlock stored =
-                HeaderBlock.of(input.content().substring(0, headerSize).toByteArray());
+        HeaderBlock stored = HeaderBlock.of(input.content().toByteArray());
         byte[] header = restoreHeader(record, queueId, stored);
-        ByteString body = input.content().substring(headerSize);
+        return header == null ? null : new RecordedScan(record, header, stored);
+    }
+
+    /** Returns the request of the first scan, or null if the {@code stored} email has other content. */
+    @Nullable
+    ScanRequest createRequest(ByteString stored) {
+        ByteString body = stored.substring(
+                HeaderBlock.findEnd(stored.asReadOnlyByteBuffer().slice()));
         MessageDigest digest = DigestUtils.getSha256Digest();
-        digest.update(header);
-        digest.update(body.asReadOnlyByteBuffer());
+        digest.update(originalHeader);
+        body.asReadOnlyByteBufferList().forEach(digest::update);
         if (!record.getContentDigest().equals(ByteString.copyFrom(digest.digest()))) {
             return null;
         }
+        List<Map.Entry<String, String>> headers = new ArrayList<>();
+        for (ByteString line : record.getRequestHeadersList()) {
+            String[] parts = line.toStringUtf8().split(":", 2);
+            headers.add(Map.entry(parts[0], parts[1]));
+        }
         headers.add(Map.entry("Flags", "no_stat,milter"));
         headers.add(Map.entry("X-Mailrewind-Scan-Time", record.getScanTime()));
-        ScanRequest request =
-                new ScanRequest(headers, ByteString.copyFrom(header).concat(body));
-        return new RecordedScan(record, request, HeaderBlock.of(header), FirstScan.parse(stored));
+        return new ScanRequest(headers, ByteString.copyFrom(originalHeader).concat(body));
     }
 
-    /** Omits a field that neither {@code record} nor {@code stored} has, so that the digest differs. */
-    private static byte[] restoreHeader(ScanRecord record, String queueId, HeaderBlock stored) {
+    /** Returns the part of the record that a rescore posts, or null if it has no symbols. */
+    @Nullable
+    ScanRecord findRescoreInput() {
+        return record.getSymbols().isEmpty()
+                ? null
+                : ScanRecord.newBuilder()
+                        .addAllRequestHeaders(record.getRequestHeadersList())
+                        .setSymbols(record.getSymbols())
+                        .build();
+    }
+
+    boolean wasSpam() {
+        HeaderField action = storedHeader.findFirst("X-Rspamd-Action");
+        return action == null
+                ? FirstScan.parse(storedHeader).isSpam()
+                : RspamdReply.SPAM_ACTIONS.contains(action.getValue());
+    }
+
+    /** Returns null if neither {@code record} nor {@code stored} has one of the original fields. */
+    private static byte @Nullable [] restoreHeader(ScanRecord record, String queueId, HeaderBlock stored) {
         MessageDigest digest = DigestUtils.getSha256Digest();
         Map<Integer, byte[]> fieldsByHash = new HashMap<>();
         Stream.concat(
@@ -92,7 +113,11 @@ final class RecordedScan {
         byte[] lineEnding = {'\r', '\n'};
         IntBuffer hashes = record.getFieldHashes().asReadOnlyByteBuffer().asIntBuffer();
         while (hashes.hasRemaining()) {
-            header.writeBytes(fieldsByHash.getOrDefault(hashes.get(), new byte[0]));
+            byte[] field = fieldsByHash.get(hashes.get());
+            if (field == null) {
+                return null;
+            }
+            header.writeBytes(field);
             header.writeBytes(lineEnding);
         }
         header.writeBytes(lineEnding);
@@ -107,9 +132,18 @@ final class RecordedScan {
     }
 
     /** Returns the header changes that turn the stored email into the one that the milter would deliver today. */
-    ScanAnswer rescan(Rescanner.Scanner scanner) throws IOException, InterruptedException, UnknownInputException {
-        RspamdReply reply = scanner.scan(request);
-        ScanComparison.checkSignatures(reply, firstScan.scoresBySymbol()::containsKey);
+    ScanAnswer createScanAnswer(RspamdReply reply) throws UnknownInputException {
+        ScanComparison.checkSignatures(
+                reply, symbol -> FirstScan.parse(storedHeader).scoresBySymbol().containsKey(symbol));
+        return createAnswer(reply, List.of());
+    }
+
+    /** Like {@link #createScanAnswer}, but the fields that a rescore cannot write stay as they are stored. */
+    ScanAnswer createRescoreAnswer(RspamdReply reply) throws UnknownInputException {
+        return createAnswer(reply, record.getRetainedFieldNamesList());
+    }
+
+    private ScanAnswer createAnswer(RspamdReply reply, List<ByteString> retainedNames) throws UnknownInputException {
         Map<String, List<HeaderField>> fieldsByName = groupAffectedFields(reply);
         reply.removedIndexesByName().forEach((name, index) -> removeField(fieldsByName.get(name), index));
         addFields(fieldsByName, reply.addedFields());
@@ -120,6 +154,7 @@ final class RecordedScan {
             fieldsByName.remove(reply.spamFieldName());
             addFields(fieldsByName, reply.spamFieldName() + ": Yes\r\n");
         }
+        retainedNames.forEach(name -> fieldsByName.remove(name.toStringUtf8()));
         ByteArrayOutputStream fields = new ByteArrayOutputStream();
         fieldsByName.values().stream().flatMap(List::stream).forEach(field -> fields.writeBytes(field.getRawBytes()));
         return Rescanner.createAnswer(fields.toByteArray(), fieldsByName.keySet().stream());
@@ -133,7 +168,7 @@ final class RecordedScan {
         record.getChangedFieldNamesList().forEach(name -> names.add(name.toStringUtf8()));
         names.removeIf(DELIVERY_FIELD_NAME.asMatchPredicate());
         names.forEach(name -> fieldsByName.put(name, new ArrayList<>()));
-        originalHeader
+        HeaderBlock.of(originalHeader)
                 .streamFields()
                 .filter(field ->
                         fieldsByName.containsKey(field.getName()) || ScannerFields.isScannerField(field.getName()))

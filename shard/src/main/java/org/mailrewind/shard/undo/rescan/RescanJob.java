@@ -2,10 +2,10 @@ package org.mailrewind.shard.undo.rescan;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -13,10 +13,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.proto.RescanCommand;
+import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
@@ -29,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's work on one rescan: it selects the deliveries, scans them, and logs each answer and then the end. A failed
+ * A leader's work on one rescan: it selects the deliveries, scans them, and logs the answers and then the end. A failed
  * step is retried until {@link #stop}. Thread-safe.
  *
  * <p>During the REWIND step it scans only a sample, whose duration gives the operator an estimate.
@@ -41,9 +44,17 @@ final class RescanJob {
     private static final int MAX_DELIVERIES_PER_PASS = 100_000;
 
     private static final int SCANS_PER_SAMPLE = 20;
+    private static final int MAX_SAMPLE_COUNT = 18;
+    private static final int GROUPS_PER_BATCH = 128;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** Bounds the memory of the emails that wait for another shard's scan. */
+    private static final int MAX_WAITING_COUNT = 512;
+
+    private static final Duration FETCH_INTERVAL = Duration.ofMillis(200);
 
     /** The mean duration follows about this many of the latest scans. */
-    private static final int TIMING_WINDOW = 64;
+    private static final int TIMING_WINDOW = 512;
 
     private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(250);
@@ -64,6 +75,8 @@ final class RescanJob {
     private RescanProgress counts = RescanProgress.getDefaultInstance();
     private long countedAtNanos;
     private long doneCount;
+    private long rescoredCount;
+    private String refusal = "";
     private long excludedCount;
     private long timedCount;
     private double meanScanNanos;
@@ -79,7 +92,9 @@ final class RescanJob {
     /** Starts the job. {@code onFinished} runs once the end of the rescan has applied. */
     void start(Runnable onFinished) {
         tasks.submit(() -> {
-            dispatchGroups();
+            if (!dispatchGroups()) {
+                return null;
+            }
             retry(() -> propose(RescanCommand.newBuilder().setFinish(getProgress())));
             onFinished.run();
             return null;
@@ -111,9 +126,15 @@ final class RescanJob {
                                 || System.nanoTime() - countedAtNanos > SAMPLE_TIMEOUT.toNanos()));
     }
 
+    /** Returns why the rescore cannot continue, or the empty string. */
+    synchronized String getRefusal() {
+        return refusal;
+    }
+
     synchronized RescanProgress getProgress() {
         RescanProgress.Builder progress = counts.toBuilder()
                 .setScansDone(doneCount)
+                .setRescored(rescoredCount)
                 .setSelectedDeliveries(counts.getSelectedDeliveries() - excludedCount)
                 .setUnknownClientDeliveries(counts.getUnknownClientDeliveries() + excludedCount);
         long remainingCount = Math.max(0, counts.getScansTotal() - doneCount);
@@ -124,27 +145,155 @@ final class RescanJob {
         return progress.build();
     }
 
-    private void dispatchGroups() throws InterruptedException {
-        Semaphore pipeline = new Semaphore(scanner.getPipelineDepth());
-        long startedCount = 0;
+    /** Returns false if the rescore is refused. */
+    private boolean dispatchGroups() throws InterruptedException {
+        Dispatcher dispatcher = retry(Dispatcher::new);
         for (long startHash = 0; startHash < Selection.HASH_LIMIT; ) {
             Selection selection = select(startHash);
-            setCounts(selection.computeCounts(startedCount));
-            for (ScannedEmail exclusion : selection.listExclusions()) {
-                retry(() -> logAnswer(exclusion));
-            }
-            for (List<Selection.Delivery> group : selection.getGroups()) {
-                awaitTurn(startedCount++);
-                pipeline.acquire();
-                tasks.submit(() -> {
-                    scanGroup(new EmailScan(shard, scanner, rescanId, group));
-                    pipeline.release();
-                    return null;
-                });
+            if (!dispatcher.answerSelection(selection)) {
+                return false;
             }
             startHash = selection.getEndHash();
         }
-        pipeline.acquire(scanner.getPipelineDepth());
+        return true;
+    }
+
+    /** Gets each email's answer from a rescore, another shard or a scan. */
+    private final class Dispatcher {
+        private final Semaphore pipeline = new Semaphore(scanner.getPipelineDepth());
+        private final EmailScan scan = new EmailScan(shard, scanner, RescanJob.this::isRunning);
+        private final AnswerBuffer answers;
+        private final SharedScans sharedScans;
+        private final @Nullable Rescorer rescorer;
+        private long startedCount;
+
+        Dispatcher() {
+            try (ShardView view = shard.openView()) {
+                boolean hasLevel4 = view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+                answers = new AnswerBuffer(hasLevel4);
+                sharedScans = new SharedScans(hasLevel4 ? scanner.findDirectory() : null, shard, rescanId);
+            }
+            ResolvedRepair repair = getState().getRepair();
+            rescorer = repair.getRepair().getRescan().getRescore() ? new Rescorer(shard, scanner, scan, repair) : null;
+        }
+
+        /** Returns true once every delivery's answer is logged, or false if the rescore is refused. */
+        boolean answerSelection(Selection selection) throws InterruptedException {
+            setCounts(selection.computeCounts(startedCount));
+            selection.listExclusions().forEach(answers::addAnswer);
+            List<List<Selection.Delivery>> groups = List.copyOf(selection.getGroups());
+            try {
+                while (!groups.isEmpty() && getRefusal().isEmpty()) {
+                    long sampleCount = getSampleCount() - startedCount;
+                    awaitTurn(startedCount);
+                    int maxCount = (int) Math.min(groups.size(), sampleCount > 0 ? sampleCount : GROUPS_PER_BATCH);
+                    int groupCount = answerBatch(groups.subList(0, maxCount));
+                    startedCount += groupCount;
+                    groups = groups.subList(groupCount, groups.size());
+                    awaitSharedScans(MAX_WAITING_COUNT);
+                }
+                awaitSharedScans(0);
+                finishScans();
+                return getRefusal().isEmpty();
+            } finally {
+                sharedScans.releaseClaims();
+            }
+        }
+
+        /** Returns how many of {@code groups} it has started. */
+        private int answerBatch(List<List<Selection.Delivery>> groups) throws InterruptedException {
+            List<PendingEmail.Group> batch =
+                    retry(() -> callOn(scanner.getSelectionThreads(), () -> readBatch(groups)));
+            List<PendingEmail> emails =
+                    batch.stream().flatMap(group -> group.emails().stream()).toList();
+            List<PendingEmail> ownEmails =
+                    sharedScans.claimEmails(rescorer == null ? emails : rescoreEmails(rescorer, emails));
+            // A group counts as one scan, although it can hold several emails.
+            int scannedGroupCount = Math.min(batch.size(), ownEmails.size());
+            synchronized (RescanJob.this) {
+                doneCount += batch.size() - scannedGroupCount;
+                excludedCount += batch.stream()
+                        .mapToLong(PendingEmail.Group::excludedCount)
+                        .sum();
+            }
+            for (int index = 0; index < ownEmails.size(); index++) {
+                startScan(ownEmails.get(index), index < scannedGroupCount);
+            }
+            logAnswers(false);
+            return batch.size();
+        }
+
+        private List<PendingEmail.Group> readBatch(List<List<Selection.Delivery>> groups) throws IOException {
+            List<PendingEmail.Group> batch = new ArrayList<>();
+            try (PacedTask pace = new PacedTask(pacer);
+                    ShardView view = shard.openView()) {
+                for (long sizeBytes = 0; batch.size() < groups.size() && sizeBytes < MAX_BATCH_BYTES; ) {
+                    pace.awaitAllowance();
+                    batch.add(PendingEmail.readGroup(view, rescanId, groups.get(batch.size()), scanner.getKeys()));
+                    sizeBytes += batch.getLast().sizeBytes();
+                }
+            }
+            return batch;
+        }
+
+        /** Returns the emails that need a scan. */
+        private List<PendingEmail> rescoreEmails(Rescorer activeRescorer, List<PendingEmail> emails)
+                throws InterruptedException {
+            Rescorer.Result result = callScanner(emails.size(), () -> activeRescorer.rescoreEmails(emails));
+            result.answers().forEach(this::addAnswer);
+            synchronized (RescanJob.this) {
+                rescoredCount += result.answers().size();
+                refusal = result.refusal();
+            }
+            return result.unscoredEmails();
+        }
+
+        private void startScan(PendingEmail email, boolean completesGroup) throws InterruptedException {
+            pipeline.acquire();
+            tasks.submit(() -> {
+                callScanner(1, () -> scan.scanEmail(email)).forEach(this::addAnswer);
+                synchronized (RescanJob.this) {
+                    doneCount += completesGroup ? 1 : 0;
+                }
+                logAnswers(false);
+                pipeline.release();
+                return null;
+            });
+        }
+
+        /** Logs this shard's answers while it waits, because the other shards may be waiting for those. */
+        private void awaitSharedScans(int maxWaitingCount) throws InterruptedException {
+            while (sharedScans.getWaitingCount() > maxWaitingCount) {
+                logAnswers(true);
+                for (PendingEmail email : sharedScans.fetchAnswers(this::addAnswer)) {
+                    startScan(email, false);
+                }
+                if (sharedScans.getWaitingCount() > maxWaitingCount) {
+                    Thread.sleep(FETCH_INTERVAL);
+                }
+            }
+        }
+
+        private void finishScans() throws InterruptedException {
+            while (!pipeline.tryAcquire(scanner.getPipelineDepth(), FETCH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                logAnswers(false);
+            }
+            pipeline.release(scanner.getPipelineDepth());
+            logAnswers(true);
+        }
+
+        private void addAnswer(ScannedEmail scanned) {
+            answers.addAnswer(scanned);
+            synchronized (RescanJob.this) {
+                excludedCount += scanned.getAnswer().getExclusionReason().isEmpty() ? 0 : scanned.getEmailIdsCount();
+            }
+        }
+
+        private void logAnswers(boolean isFlush) throws InterruptedException {
+            for (RescanCommand command : answers.takeCommands(isFlush)) {
+                retry(() -> propose(command.toBuilder()));
+            }
+        }
     }
 
     private Selection select(long startHash) throws InterruptedException {
@@ -158,33 +307,17 @@ final class RescanJob {
         }));
     }
 
-    private void scanGroup(EmailScan scan) throws InterruptedException {
-        Optional<EmailScan.Result> result;
-        do {
-            result = retry(
-                    () -> callOn(scanner.getScanThreads(), () -> Optional.ofNullable(scan.scanNext(this::isRunning))));
-            if (result.isPresent()) {
-                ScannedEmail scanned = result.get().scanned();
-                retry(() -> logAnswer(scanned));
-                addTiming(result.get().durationNanos());
+    /** Runs {@code work} on a scan thread until it succeeds, and times it as the work for {@code emailCount} emails. */
+    private <T> T callScanner(int emailCount, Callable<T> work) throws InterruptedException {
+        return retry(() -> callOn(scanner.getScanThreads(), () -> {
+            long startNanos = System.nanoTime();
+            T result = work.call();
+            long durationNanos = System.nanoTime() - startNanos;
+            for (int index = 0; index < emailCount; index++) {
+                addTiming(durationNanos / emailCount);
             }
-        } while (result.isPresent() && !result.get().completesGroup());
-        synchronized (this) {
-            doneCount++;
-            excludedCount += scan.getExcludedCount();
-        }
-    }
-
-    /** Release 0.3.0 would apply an exclusion as an answer without fields, so none is logged below feature level 4. */
-    private Object logAnswer(ScannedEmail scanned) throws InterruptedException, ExecutionException {
-        if (!scanned.getAnswer().getExclusionReason().isEmpty()) {
-            try (ShardView view = shard.openView()) {
-                if (!view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
-                    return List.of();
-                }
-            }
-        }
-        return propose(RescanCommand.newBuilder().setScanned(scanned));
+            return result;
+        }));
     }
 
     private Object propose(RescanCommand.Builder command) throws InterruptedException, ExecutionException {
@@ -261,7 +394,7 @@ final class RescanJob {
     }
 
     private synchronized long getSampleCount() {
-        return Math.min(Math.ceilDiv(counts.getScansTotal(), SCANS_PER_SAMPLE), scanner.getPipelineDepth());
+        return Math.min(Math.ceilDiv(counts.getScansTotal(), SCANS_PER_SAMPLE), MAX_SAMPLE_COUNT);
     }
 
     private synchronized UndoState getState() {

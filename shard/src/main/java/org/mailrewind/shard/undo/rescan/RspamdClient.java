@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo.rescan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
@@ -9,7 +10,9 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,13 +20,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.shard.proto.RescoreRequest;
+import org.mailrewind.shard.proto.RescoreResult;
 
 /**
  * Posts emails to rspamd's {@code /checkv2}. It uses {@link HttpURLConnection}, which writes headers in UTF-8;
  * {@code HttpClient} cannot send an international address. Thread-safe.
  */
 final class RspamdClient implements AutoCloseable {
-    private static final int MAX_REPLY_BYTES = 1 << 20;
+    private static final int MAX_REPLY_BYTES = 4 << 20;
 
     /** rspamd refuses a request whose header exceeds 80 KiB. */
     private static final int MAX_ENVELOPE_BYTES = 76 * 1024;
@@ -44,7 +49,33 @@ final class RspamdClient implements AutoCloseable {
     /** Throws {@link IOException}, with a message for the operator, if the scanner gives no verdict in time. */
     RspamdReply scan(ScanRequest request) throws IOException, InterruptedException, UnknownInputException {
         checkEnvelope(request);
-        Future<RspamdReply> exchange = exchanges.submit(() -> checkKey(RspamdReplies.parse(postRequest(request))));
+        return runExchange(() -> {
+            RspamdReply reply = RspamdReplies.parse(postRequest(request));
+            checkKey(reply.keyCheck());
+            return reply;
+        });
+    }
+
+    /** Returns one result for each of the records. It fails as {@link #scan} does. */
+    List<RescoreResult> rescore(RescoreRequest records) throws IOException, InterruptedException {
+        ScanRequest request = new ScanRequest(
+                List.of(Map.entry("Flags", "no_stat,no_log"), Map.entry("X-Mailrewind-Rescore", "yes")),
+                ByteString.copyFromUtf8(
+                                "Content-Type: application/octet-stream\r\nContent-Transfer-Encoding: 8bit\r\n\r\n")
+                        .concat(records.toByteString()));
+        return runExchange(() -> {
+            Map.Entry<List<RescoreResult>, ByteString> reply = RspamdReplies.parseResults(postRequest(request));
+            checkKey(reply.getValue());
+            if (reply.getKey().size() != records.getRecordsCount()) {
+                throw new IOException("its mailrewind.lua rescored "
+                        + reply.getKey().size() + " of " + records.getRecordsCount() + " emails");
+            }
+            return reply.getKey();
+        });
+    }
+
+    private <T> T runExchange(Callable<T> work) throws IOException, InterruptedException {
+        Future<T> exchange = exchanges.submit(work);
         try {
             return exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
@@ -83,11 +114,10 @@ final class RspamdClient implements AutoCloseable {
     }
 
     /** Without the scanner's key, this node would silently take all new mail for mail without a record. */
-    private RspamdReply checkKey(RspamdReply reply) throws IOException {
-        if (!reply.keyCheck().isEmpty() && !keys.canDecrypt(reply.keyCheck())) {
+    private void checkKey(ByteString keyCheck) throws IOException {
+        if (!keyCheck.isEmpty() && !keys.canDecrypt(keyCheck)) {
             throw new IOException("its mailrewind.key differs from this node's scanner.key_file");
         }
-        return reply;
     }
 
     private byte[] postRequest(ScanRequest request) throws IOException {

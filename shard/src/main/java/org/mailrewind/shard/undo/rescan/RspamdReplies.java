@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.mailrewind.shard.proto.RescoreReply;
+import org.mailrewind.shard.proto.RescoreResult;
 
 /** Parses the replies of {@code /checkv2}. */
 final class RspamdReplies {
@@ -29,20 +31,9 @@ final class RspamdReplies {
 
     /** Throws {@link IOException} unless the reply is a verdict, and has the mark of Mailrewind's module. */
     static RspamdReply parse(byte[] json) throws IOException {
-        JsonNode reply;
-        try {
-            reply = MAPPER.readTree(json);
-        } catch (JsonProcessingException e) {
-            throw new IOException("the reply is not JSON", e);
-        }
-        String action = reply.path("action").asText();
-        if (!RspamdReply.SPAM_ACTIONS.contains(action) && !HAM_ACTIONS.contains(action)) {
-            throw new IOException("the reply has no verdict; its action is '" + action + "'");
-        }
-        String spamFieldName = reply.at("/messages/mailrewind_spam_field").asText();
-        if (!FIELD_NAME.matcher(spamFieldName).matches()) {
-            throw new IOException("the reply is not from a normal worker of rspamd that has loaded mailrewind.lua");
-        }
+        JsonNode reply = parseJson(json);
+        String action = checkAction(reply.path("action").asText());
+        String spamFieldName = getSpamFieldName(reply);
         StringBuilder fields = new StringBuilder();
         List<String> replacedNames = new ArrayList<>();
         for (Map.Entry<String, JsonNode> added : getProperties(reply.at("/milter/add_headers"))) {
@@ -73,9 +64,78 @@ final class RspamdReplies {
                 replacedNames,
                 removedIndexesByName,
                 spamFieldName,
-                ByteString.copyFrom(Base64.getMimeDecoder()
-                        .decode(reply.at("/messages/mailrewind_key_check").asText())),
+                getKeyCheck(reply),
                 action.equals(RspamdReply.REWRITE_SUBJECT) ? foldValue(reply.path("subject")) : "");
+    }
+
+    /** Returns the results of a rescore, and the key check as in {@link RspamdReply}. */
+    static Map.Entry<List<RescoreResult>, ByteString> parseResults(byte[] json) throws IOException {
+        JsonNode reply = parseJson(json);
+        String spamFieldName = getSpamFieldName(reply);
+        byte[] results = Base64.getDecoder()
+                .decode(reply.at("/messages/mailrewind_results").asText());
+        return Map.entry(
+                RescoreReply.parseFrom(results).getResultsList().stream()
+                        .map(result -> result.toBuilder()
+                                .setSpamFieldName(spamFieldName)
+                                .build())
+                        .toList(),
+                getKeyCheck(reply));
+    }
+
+    /** Returns the action and the header changes of {@code result}, without scores. */
+    static RspamdReply convertResult(RescoreResult result) throws IOException {
+        StringBuilder fields = new StringBuilder();
+        List<String> addedNames = new ArrayList<>();
+        for (ByteString field : result.getAddedFieldsList()) {
+            String[] parts = field.toStringUtf8().split(":", 2);
+            appendFields(parts[0], MAPPER.getNodeFactory().textNode(parts[1]), fields);
+            addedNames.add(parts[0]);
+        }
+        Map<String, Integer> removedIndexesByName = new HashMap<>();
+        for (String removal : result.getRemovedIndexesList()) {
+            String[] parts = removal.split(":", 2);
+            removedIndexesByName.put(parts[0], Integer.valueOf(parts[1]));
+        }
+        return new RspamdReply(
+                checkAction(result.getAction()),
+                Double.NaN,
+                Double.NaN,
+                Map.of(),
+                fields.toString(),
+                addedNames,
+                removedIndexesByName,
+                result.getSpamFieldName(),
+                ByteString.EMPTY,
+                "");
+    }
+
+    private static JsonNode parseJson(byte[] json) throws IOException {
+        try {
+            return MAPPER.readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new IOException("the reply is not JSON", e);
+        }
+    }
+
+    private static String checkAction(String action) throws IOException {
+        if (!RspamdReply.SPAM_ACTIONS.contains(action) && !HAM_ACTIONS.contains(action)) {
+            throw new IOException("the reply has no verdict; its action is '" + action + "'");
+        }
+        return action;
+    }
+
+    private static String getSpamFieldName(JsonNode reply) throws IOException {
+        String name = reply.at("/messages/mailrewind_spam_field").asText();
+        if (!FIELD_NAME.matcher(name).matches()) {
+            throw new IOException("the reply is not from a normal worker of rspamd that has loaded mailrewind.lua");
+        }
+        return name;
+    }
+
+    private static ByteString getKeyCheck(JsonNode reply) {
+        return ByteString.copyFrom(Base64.getMimeDecoder()
+                .decode(reply.at("/messages/mailrewind_key_check").asText()));
     }
 
     private static Set<Map.Entry<String, JsonNode>> getProperties(JsonNode object) throws IOException {

@@ -10,7 +10,7 @@ import org.mailrewind.security.SecretBox;
  * How one node reaches rspamd.
  *
  * @param url the base address, or null if the node has no scanner
- * @param concurrency the requests in flight, for all shards together
+ * @param concurrency the most requests in flight, for all shards together
  * @param timeout bounds one request and its answer
  * @param keys decrypt the scan records
  */

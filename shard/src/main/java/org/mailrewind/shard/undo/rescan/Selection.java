@@ -110,7 +110,7 @@ final class Selection {
     /** Returns this pass's deliveries that have neither a scan record nor a known client, in batches for the log. */
     List<ScannedEmail> listExclusions() {
         return excludedIdsByHash.values().stream()
-                .gather(Gatherers.windowFixed(EmailScan.MAX_DELIVERY_COUNT))
+                .gather(Gatherers.windowFixed(AnswerBuffer.MAX_DELIVERY_COUNT))
                 .map(emailIds -> ScannedEmail.newBuilder()
                         .addAllEmailIds(emailIds)
                         .setAnswer(ScanAnswer.newBuilder().setExclusionReason(SmtpClient.UNKNOWN_REASON))

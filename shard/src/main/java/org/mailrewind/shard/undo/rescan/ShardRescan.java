@@ -1,6 +1,8 @@
 package org.mailrewind.shard.undo.rescan;
 
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.shard.proto.UndoState;
@@ -35,10 +37,13 @@ public final class ShardRescan {
         }
     }
 
-    /** Adds the rescan's counts. The REWIND step counts as done only once it has its estimate. */
+    /** Adds the rescan's counts. The REWIND step counts as done only once it has its estimate. Throws if a rescore is refused. */
     public synchronized void describe(UndoState state, UndoProgress.Builder progress) {
         if (RescanRows.isPending(state)) {
             RescanJob current = job != null && job.update(state) ? job : null;
+            if (current != null && !current.getRefusal().isEmpty()) {
+                throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, current.getRefusal());
+            }
             progress.setDone(progress.getDone() && current != null && current.hasEstimate())
                     .setRescan(current == null ? RescanProgress.getDefaultInstance() : current.getProgress());
         } else if (state.getRepair().getRepair().hasRescan()) {

@@ -65,7 +65,8 @@ public final class RescanRows {
         return row == null || row.getExclusionReason().isEmpty() ? null : row.getExclusionReason();
     }
 
-    private static @Nullable ScanAnswer findRow(ShardReader reader, long rescanId, long emailId) {
+    /** Returns the answer or the exclusion, or null if neither is logged. */
+    public static @Nullable ScanAnswer findRow(ShardReader reader, long rescanId, long emailId) {
         ByteString row = reader.findExtensionRow(getKey(rescanId, emailId));
         if (row == null) {
             return null;
@@ -83,6 +84,11 @@ public final class RescanRows {
             case SCANNED -> {
                 if (isCurrent) {
                     putAnswer(rescanId, command.getScanned(), transaction);
+                }
+            }
+            case BATCH -> {
+                if (isCurrent) {
+                    command.getBatch().getEmailsList().forEach(scanned -> putAnswer(rescanId, scanned, transaction));
                 }
             }
             case FINISH -> {
