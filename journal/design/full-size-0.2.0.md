@@ -44,3 +44,14 @@ budget returns to zero, the test asserts so, and 1,000,000 histories passed on 7
 
 The same seeds do not always reach the same histories: one run of the disabled rule `RULE_4_HANDLING_ENDS_RETURN_FOLDER` found no
 difference in 10,000 histories, where two others had. The search now goes on to 150,000. The source of that variation was not found.
+
+## The runs
+
+Each row restored the loaded data, with `storage.log_size: 2GiB`.
+
+| Run | Seconds | Delivery p99, ms | Read p99, ms | Write p99, ms | p99.9 of all, ms | Slowest write, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| An edited script | 18.7 | 106 (57) | 71 (36) | 63 (31) | 151 | 342 |
+| The same with TLS on every port (`--tls`) | 21.3 | 117 (68) | 79 (46) | 69 (36) | 146 | 297 |
+| The same without TLS, a node killed after 9 s | 20.1 | 84 (47) | 59 (30) | 51 (26) | 109 | 398 |
+| `--repair rewritten` | 21.2 | 87 (60) | 60 (38) | 53 (33) | 103 | 214 |

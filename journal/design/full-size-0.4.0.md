@@ -3,3 +3,37 @@
 **Question.** Three nodes on one machine cannot show stragglers. With 40 nodes of 8 cores, 500 million verbs and peak traffic, how long does
 the standard undo take, and which phase and node decide that? What do a killed node and a slow node add? Release 0.2.0 took 18.7 to 21.3 s,
 and the target is 7 s.
+
+**Result: missed.** The first undo took 17.3 s; docs/reference/performance.md has all four. The build was 54c59a0b with the commit-phase
+changes up to "Keep a small diff from the replay for its cutover". The data was loaded by 347b6960, at 590,000 verbs/s. No mailbox was wrong, no
+command was refused, and `undo verify` passed in 16 s with a node down. The run took 200 core-hours.
+
+## Where the first undo's time went
+
+| Phase | Seconds | Idle cores of 8, mean of 40 nodes |
+| --- | --- | --- |
+| Before, under live traffic | | 5.3 |
+| The command's start | 0.8 | |
+| Replay, all nodes busy | 7 | 1.0 |
+| Replay, the last nodes | 1.7 | 3 to 4 |
+| Commit, all nodes busy | 4.5 | 1.5 |
+| Commit, the last nodes | 3.3 | 2.5 to 4.3 |
+
+Core-seconds per node in 25 s around that undo, live traffic included: workers 35 (28 to 40), applying 16, RPC 9, garbage collection 8, requests 6,
+the log 5, compilation 4. Other tenants took 0.2 cores on average, and up to 3 on one node.
+
+**Answer.** Stragglers cost about 3 s, and the work itself the rest. 7 s needs the workers at a third of their cost, and no tail. A killed node adds
+2.2 s, and a node with 3 cores 2.5 s or more; each compares one run with another undo of the same direction.
+
+## What to try next
+
+- In the third undo, one node's workers spent 31% of their Java samples on history that had no segment. The disks had 2.3 to 5.9 GB free after the load, and
+  segments keep 2 GiB free. Less mail per node, or a smaller reserve, would show the speed with whole segments.
+- Choosing verdicts took 32%, including the rows of those gaps, and replaying the affected families 25%.
+- In the commit's tail, followers cannot take over a slow leader's applying.
+- Client p99 before the undo is higher than in 0.2.0 (deliveries 90 against 57 ms). The machines differ, so the cause is unknown.
+
+## What went wrong
+
+- The plan was to restore a snapshot before each undo. Its hard links would have filled the disks, so only the first undo is a first undo.
+- The load was refused about 147,000 times per 31 million verbs as `overloaded`, and retried.
