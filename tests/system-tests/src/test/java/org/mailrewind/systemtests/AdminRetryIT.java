@@ -113,10 +113,12 @@ class AdminRetryIT {
     @Test
     void refusedRequestsStayRefusedAndAreNotAudited() throws Exception {
         String user = CLUSTER.createMailbox();
-        String run = "{\"to\": \"1s\"}";
+        String run = "{\"to\": \"1s\", \"filter\": \"keep;\"}";
         String create = "{\"mailboxes\": [{\"address\": \"taken@example.com\", \"password\": \"{PLAIN}secret\"}]}";
         send("storage1", "alias", "PUT", "aliases/taken@example.com", "{\"mailbox\": \"" + user + "\"}");
-        send("storage1", "rewind", "POST", "undo/rewind", run);
+        // Two open undos must not give verdicts to the same deliveries.
+        send("storage1", "rewind", "POST", "undo/rewind", "{\"to\": \"1s\"}");
+        send("storage1", "repair", "POST", "undo/repair", "{\"filter\": \"keep;\"}");
         sendExpecting(409, "storage1", "refused", "POST", "undo/run", run);
         sendExpecting(409, "storage1", "refused", "POST", "mailboxes", create);
         sendExpecting(404, "storage1", "refused", "DELETE", "mailboxes/late@example.com", "");
