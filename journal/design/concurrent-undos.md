@@ -23,3 +23,13 @@ running shard never began.
 - A mailbox has one overlay, so a shard runs the commits of overlapping scopes one after the other. Replays never wait.
 - An undo whose scope lists only addresses goes to their shards alone. Its revert is removed from the directives for the
   other shards, which would refuse an unknown undo.
+
+## Stopped shards
+
+| Option for `--allow-unavailable` | Result |
+| --- | --- |
+| Mark the undo committed, and track the missing shards beside it | Rejected. A revert or a verification would meet shards that lack the undo, and each would need its own ordering. |
+| Keep it `committing` until they return | Chosen. A returning shard takes the path of one that has lost a commit in a forced recovery. The cost: no revert until then. |
+
+Only the first step of `undo run` waits for the 5 s timeout. The later steps start with its list of unavailable shards, and
+still include a shard that answers.

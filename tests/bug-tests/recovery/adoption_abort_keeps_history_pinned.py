@@ -2,7 +2,7 @@
 """An undo that an adoption aborts stays open on the shard, which then reclaims no history (salvage-5; STO-5, UND-2).
 
 Trigger:  storage3 is killed, and u1 is committed. The coordinator is recovered from storage3, and the operator opens another
-          undo. Then the shard returns, and the adoption of u1 aborts that undo. With --control, no other undo is opened.
+          filter repair. Then the shard returns, and the adoption of u1 aborts that undo. With --control, no other is opened.
 Expected: no undo is open, so with a retention of 1 minute the address of a deleted mailbox is free within 4 minutes.
 Got:      the shard never receives the abort, so its horizon stays at the aborted undo's rewind point.
 """
@@ -41,7 +41,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         restart_without_quorum(cluster)
         recover_group(cluster, "coordinator", 3)
         if not arguments.control:
-            cluster.request_admin(3, "/api/v1/undo/rewind", post_body=json.dumps({"to": "snapshot:before"}).encode())
+            cluster.request_admin(3, "/api/v1/undo/run",
+                                  post_body=json.dumps({"to": "snapshot:before", "filter": "stop;", "commit": False}).encode())
             if list(list_undo_states(cluster).values()) != ["rewound"]:
                 raise SetupError(f"no undo has been opened: {list_undo_states(cluster)}")
         recover_group(cluster, "0", 1)

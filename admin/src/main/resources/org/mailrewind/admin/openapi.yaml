@@ -620,7 +620,7 @@ paths:
     post:
       summary: Start the replay, or retry the mailboxes that failed in it
       parameters: [{$ref: "#/components/parameters/UndoId"}]
-      requestBody: {content: {application/json: {schema: {properties: {skip: {type: array, items: {type: string}}}}}}}
+      requestBody: {content: {application/json: {schema: {properties: {skip: {type: array, items: {type: string}}, allow_unavailable: {$ref: "#/components/schemas/AllowUnavailable"}}}}}}
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/commit:
     post:
@@ -632,6 +632,7 @@ paths:
             schema:
               properties:
                 skip: {type: array, items: {type: string}}
+                allow_unavailable: {$ref: "#/components/schemas/AllowUnavailable"}
                 repair_revision: {type: integer, description: "From the reviewed report. Required unless the same token set the repair from the same address, and it has replaced no other."}
                 active_filter_version: {type: integer, description: "If given, nothing is committed once another filter is active."}
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
@@ -739,6 +740,9 @@ components:
       properties:
         scripts: {type: array, items: {properties: {name: {type: string}, size_bytes: {type: integer}, active: {type: boolean}}}}
         has_local_choice: {type: boolean, description: "A request other than an import has activated, deactivated or changed the active script"}
+    AllowUnavailable:
+      type: boolean
+      description: From now on the undo's rewind and replay end without the shards that do not answer. Its state stays `committing` until those return and are repaired.
     Point:
       type: string
       description: An RFC 3339 time, a duration ago (`6h`, `1h30m`), `snapshot:NAME` or `filter:VERSION`
@@ -897,6 +901,7 @@ components:
     Rewind:
       required: [to]
       properties:
+        allow_unavailable: {$ref: "#/components/schemas/AllowUnavailable"}
         to: {$ref: "#/components/schemas/Point"}
         mailboxes: {type: array, items: {type: string}, description: Limits the scope}
         domains: {type: array, items: {type: string}, description: Limits the scope}
@@ -981,6 +986,8 @@ components:
         shards_done: {type: integer}
         shards_total: {type: integer}
         blocked_shards: {type: array, items: {type: integer}, description: "Unreachable, or with only failed mailboxes left"}
+        allow_unavailable: {type: boolean}
+        unavailable_shards: {type: array, items: {type: integer}, description: "With `allow_unavailable`: the shards that do not answer, and that the figures omit"}
         waiting_for_undo: {type: [string, "null"], description: The undo whose commit of an overlapping scope must finish first on some shard}
         open_undos: {type: array, items: {type: string}, description: "The ids of all open undos, oldest first. Absent from `GET /undos`."}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
@@ -1009,6 +1016,7 @@ components:
             differences: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}}}}
     Report:
       properties:
+        unavailable_shards: {type: array, items: {type: integer}, description: The shards that the report omits}
         undo_id: {type: string}
         repair_revision: {type: integer}
         state: {type: string}

@@ -1,6 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import java.util.Collections;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.FailureCode;
@@ -35,18 +34,11 @@ final class RepairScopes {
         CoordinatorState undos = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
         for (long id : repair.getRevertedUndosList()) {
             if (States.findUndo(undos, id)
-                    .filter(undo -> areDisjoint(undo.getScope(), scope))
+                    .filter(undo -> !UndoScopes.overlaps(undo.getScope(), scope))
                     .isPresent()) {
                 throw createRefusal("undo " + Names.formatUndo(id) + " changed only mailboxes that are");
             }
         }
-    }
-
-    private static boolean areDisjoint(UndoScope reverted, UndoScope scope) {
-        return !reverted.equals(UndoScope.getDefaultInstance())
-                && reverted.getAddressesList().stream().noneMatch(address -> UndoScopes.contains(scope, address))
-                && scope.getAddressesList().stream().noneMatch(address -> UndoScopes.contains(reverted, address))
-                && Collections.disjoint(reverted.getDomainsList(), scope.getDomainsList());
     }
 
     private static RefusedException createRefusal(String subject) {

@@ -97,8 +97,9 @@ final class UndoJson {
                 .put("state", Names.formatState(undo.getState()))
                 .put(
                         "complete",
-                        undo.getState() == UndoState.UNDO_STATE_REPLAYED
-                                || undo.getState() == UndoState.UNDO_STATE_COMMITTED)
+                        undo.getSummary().getUnavailableShardsCount() == 0
+                                && (undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                                        || undo.getState() == UndoState.UNDO_STATE_COMMITTED))
                 .put("verbs_replayed", totals.getVerbsReplayed())
                 .put("mailboxes_changed", totals.getMailboxesChanged())
                 .put("changes_total", totals.getChanges())
@@ -112,6 +113,7 @@ final class UndoJson {
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
+        json.set("unavailable_shards", Json.toArray(undo.getSummary().getUnavailableShardsList()));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
@@ -191,6 +193,8 @@ final class UndoJson {
                 .put(
                         "waiting_for_undo",
                         summary.getAwaitedUndo() == 0 ? null : Names.formatUndo(summary.getAwaitedUndo()));
+        json.put("allow_unavailable", undo.getAllowsUnavailable());
+        json.set("unavailable_shards", Json.toArray(summary.getUnavailableShardsList()));
         json.set("blocked_shards", Json.toArray(currentStep.getBlockedShardsList()));
         json.set("failed_mailboxes", describeErrors(currentStep.getErrorsList()));
         json.set("nodes", Json.toArray(currentStep.getNodesList(), this::describeNode));

@@ -54,7 +54,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private static final Duration POINT_CHECK_TIMEOUT = Duration.ofMillis(500);
 
     private static final int REWIND_WAIT_MS = 5_000;
-    private static final List<String> REWIND_FIELDS = List.of("to", "mailboxes", "domains");
+    private static final String ALLOW_UNAVAILABLE = "allow_unavailable";
+    private static final List<String> REWIND_FIELDS = List.of("to", "mailboxes", "domains", ALLOW_UNAVAILABLE);
     private static final List<String> REPAIR_FIELDS = List.of(
             "filter",
             "override_later_filters",
@@ -123,11 +124,14 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     }
 
     private JsonNode replay(Request request) throws InterruptedException {
-        return change(request, parsePhase(request, request.readFields("skip"), UndoAction.UNDO_ACTION_REPLAY), 0);
+        return change(
+                request,
+                parsePhase(request, request.readFields("skip", ALLOW_UNAVAILABLE), UndoAction.UNDO_ACTION_REPLAY),
+                0);
     }
 
     private JsonNode commit(Request request) throws InterruptedException {
-        Fields fields = request.readFields("skip", "repair_revision", "active_filter_version");
+        Fields fields = request.readFields("skip", ALLOW_UNAVAILABLE, "repair_revision", "active_filter_version");
         ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
         if (backend.hasReachedLevel3()) {
@@ -142,7 +146,14 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
         backend.checkPrecondition(
                 request, () -> skipped.forEach(address -> MailboxRoutes.checkMailbox(backend, address)));
-        return ChangeUndo.newBuilder().setAction(action).addAllSkippedAddresses(skipped);
+        boolean allowsUnavailable = fields.getBoolean(ALLOW_UNAVAILABLE, false);
+        if (allowsUnavailable) {
+            backend.checkUpgradeFinished("--allow-unavailable");
+        }
+        return ChangeUndo.newBuilder()
+                .setAction(action)
+                .addAllSkippedAddresses(skipped)
+                .setAllowsUnavailable(allowsUnavailable);
     }
 
     private JsonNode act(Request request, UndoAction action) throws InterruptedException {
@@ -162,6 +173,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         long nowMs = backend.getTimeMs();
         OpenUndo.Builder open = OpenUndo.newBuilder()
                 .setGoal(goal)
+                .setAllowsUnavailable(fields.getBoolean(ALLOW_UNAVAILABLE, false))
                 .setRewindPoint(Arguments.parsePoint("the rewind point", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
                 .setScope(parseScope(backend, fields));
@@ -255,12 +267,15 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                         .filter(refusingShards::contains)
                         .toList();
         if (!blockingShards.isEmpty() && isKnownPoint(point)) {
-            List<CompletableFuture<ControlResponse>> retentions = backend.startCallOnEveryShard(
-                    ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
-                    Backend.SHARD_TIMEOUT);
-            long horizonMs = blockingShards.stream()
-                    .mapToLong(
-                            shard -> retentions.get(shard).join().getRetention().getHorizonMs())
+            List<CompletableFuture<ControlResponse>> retentions = blockingShards.stream()
+                    .distinct()
+                    .map(shard -> backend.startCall(
+                            shard,
+                            ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
+                            Backend.SHARD_TIMEOUT))
+                    .toList();
+            long horizonMs = retentions.stream()
+                    .mapToLong(call -> call.join().getRetention().getHorizonMs())
                     .max()
                     .orElseThrow();
             throw new RefusedException(

@@ -76,7 +76,8 @@
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
  *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
- *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[]}} Undo
+ *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[],
+ *   allow_unavailable: boolean, unavailable_shards: number[]}} Undo
  */
 
 /** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */

@@ -23,6 +23,17 @@ import { renderRepairSummary, renderSkipNotice } from "./undo-status.js";
 /** @typedef {{readOnly: boolean, errorOutput: HTMLElement}} ActionOptions */
 
 /** @param {Undo} undo */
+function renderUnavailableNotice({ unavailable_shards: shards }) {
+  return (
+    shards.length > 0 &&
+    renderNotice(
+      "warning",
+      `The figures omit ${formatQuantity(shards.length, "unavailable shard")} (${shards.join(", ")}). After the commit, each is repaired when it returns.`,
+    )
+  );
+}
+
+/** @param {Undo} undo */
 async function commitUndo(undo) {
   const description = [
     isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
@@ -35,6 +46,7 @@ async function commitUndo(undo) {
       strong({}, formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")),
       ". Mail and user actions since the preview are replayed too.",
     ),
+    renderUnavailableNotice(undo),
     renderRepairSummary(undo),
     renderNotice("warning", "A commit cannot be aborted. A later undo can revert it."),
   ];
@@ -169,6 +181,8 @@ export function getProblemsKey() {
     undo.state,
     undo.error,
     undo.blocked_shards,
+    undo.unavailable_shards,
+    undo.allow_unavailable,
     undo.failed_mailboxes,
     undo.oversized_mailboxes,
     undo.skipped_mailboxes,
@@ -221,7 +235,14 @@ function renderUndoProblems(undo, options) {
           `Waiting for ${formatQuantity(undo.blocked_shards.length, "shard")} (${undo.blocked_shards.join(", ")}): unreachable, or only failed mailboxes remain. `,
           a({ href: "#cluster" }, "Show the cluster"),
         ),
+        undo.running &&
+          !undo.allow_unavailable &&
+          ["rewound", "replaying"].includes(undo.state) &&
+          renderActionButton("Continue without them", { ...options, variant: "small" }, () =>
+            changeUndo("replay", undo, { allow_unavailable: true }),
+          ),
       ),
+    undo.state !== "aborted" && renderUnavailableNotice(undo),
     undo.failed_mailboxes.length > 0 && renderFailedMailboxes(undo, options),
     undo.oversized_mailboxes.length > 0 &&
       undo.state !== "aborted" &&

@@ -29,6 +29,26 @@ final class UndoCommands extends BaseCommand {
             "An undo from `undo list`. Default: the only open one, or the latest committed one if none is open.";
     private static final String SKIP_DESCRIPTION = "Leave this failed mailbox on its old timeline. Repeatable.";
 
+    private static final String UNAVAILABLE_DESCRIPTION =
+            "Continue without stopped shards, which are repaired when they return. A commit then lists them and exits with 1.";
+
+    static final class PhaseOptions {
+        @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION)
+        List<String> skipped = new ArrayList<>();
+
+        @Option(names = "--allow-unavailable", description = UNAVAILABLE_DESCRIPTION)
+        boolean allowsUnavailable;
+
+        ObjectNode toJson() {
+            ObjectNode body = Json.createObject();
+            // A node of an earlier release refuses unknown fields.
+            if (allowsUnavailable) {
+                body.put("allow_unavailable", true);
+            }
+            return skipped.isEmpty() ? body : body.set("skip", Json.createArray(skipped));
+        }
+    }
+
     static final class RewindOptions {
         @Option(
                 names = "--to",
@@ -47,8 +67,14 @@ final class UndoCommands extends BaseCommand {
         @Option(names = "--domain", paramLabel = "DOMAIN", description = "Limit the undo to this domain. Repeatable.")
         List<String> domains = new ArrayList<>();
 
+        @Option(names = "--allow-unavailable", description = UNAVAILABLE_DESCRIPTION)
+        boolean allowsUnavailable;
+
         ObjectNode toJson() {
             ObjectNode body = Json.createObject().put("to", point);
+            if (allowsUnavailable) {
+                body.put("allow_unavailable", true);
+            }
             body.set("mailboxes", Json.createArray(mailboxes));
             body.set("domains", Json.createArray(domains));
             return body;
@@ -238,11 +264,10 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "replay", description = "Build the new timeline. Clients see no change.")
     int replayVerbs(
-            @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
-                    List<String> skipped,
+            @Mixin PhaseOptions phase,
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("replay", id, createPhaseBody(skipped)), "replayed", "committing", "committed");
+        return printOutcome(runPhase("replay", id, phase.toJson()), "replayed", "committing", "committed");
     }
 
     @Command(name = "report", description = "Show what the cutover will change, or changed.")
@@ -302,8 +327,7 @@ final class UndoCommands extends BaseCommand {
 
     @Command(name = "commit", description = "Cut every mailbox over to the new timeline. This cannot be aborted.")
     int commitUndo(
-            @Option(names = "--skip", paramLabel = "ADDRESS", description = SKIP_DESCRIPTION) @Nullable
-                    List<String> skipped,
+            @Mixin PhaseOptions phase,
             @Option(
                             names = "--revision",
                             paramLabel = "NUMBER",
@@ -313,7 +337,7 @@ final class UndoCommands extends BaseCommand {
                     Long revision,
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        ObjectNode body = createPhaseBody(skipped).put("repair_revision", revision);
+        ObjectNode body = phase.toJson().put("repair_revision", revision);
         String targetId = id;
         // Operators who share a token and a machine look alike to the cluster, so each confirms what is committed.
         if (revision == null
@@ -430,14 +454,6 @@ final class UndoCommands extends BaseCommand {
                         "reverted_by"));
     }
 
-    private static ObjectNode createPhaseBody(@Nullable List<String> skipped) {
-        ObjectNode body = Json.createObject();
-        if (skipped != null) {
-            body.set("skip", Json.createArray(skipped));
-        }
-        return body;
-    }
-
     private JsonNode runPhase(String action, @Nullable String id, ObjectNode body)
             throws IOException, InterruptedException {
         return watchUndo(getClient().post(Resource.of("undo", action).with("id", id), body), true);
@@ -450,6 +466,9 @@ final class UndoCommands extends BaseCommand {
         JsonNode undo = initial;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             while (undo.path("running").asBoolean() || UndoText.isVerifying(undo) || (throughPause && isPaused(undo))) {
+                if (throughPause && awaitsOnlyUnavailableShards(undo)) {
+                    break;
+                }
                 UndoText.showProgress(progress, undo);
                 if (!undo.path("running").asBoolean()) {
                     Thread.sleep(POLL_WAIT_MS);
@@ -458,6 +477,14 @@ final class UndoCommands extends BaseCommand {
             }
         }
         return undo;
+    }
+
+    private static boolean awaitsOnlyUnavailableShards(JsonNode undo) {
+        return undo.path("state").asText().equals("committing")
+                && !undo.path("unavailable_shards").isEmpty()
+                && undo.path("shards_done").asInt()
+                                + undo.path("blocked_shards").size()
+                        >= undo.path("shards_total").asInt();
     }
 
     private static boolean isPaused(JsonNode undo) {
@@ -469,6 +496,14 @@ final class UndoCommands extends BaseCommand {
         String state = undo.path("state").asText();
         if (List.of(expectedStates).contains(state)) {
             return ExitCode.OK;
+        }
+        if (awaitsOnlyUnavailableShards(undo)) {
+            getErrorOutput()
+                    .println("mailrewind: undo " + undo.path("id").asText()
+                            + " is unfinished, because these shards are unavailable: "
+                            + formatValue(undo.path("unavailable_shards"))
+                            + ". They are repaired when they return; see `cluster status`.");
+            return ExitCode.SOFTWARE;
         }
         getErrorOutput()
                 .println("mailrewind: undo " + undo.path("id").asText() + " is " + state + ", not " + expectedStates[0]

@@ -29,6 +29,11 @@ interface ShardTask {
     /** The shard gave no usable answer. The request is repeated. */
     default void onUnavailable(int shard) {}
 
-    /** Returns the command that records the outcome, if any, once every shard needs {@link Next#NOTHING}. */
+    /** Returns whether the result must wait until {@code shard} needs {@link Next#NOTHING}. */
+    default boolean isRequired(int shard) {
+        return true;
+    }
+
+    /** Returns the command that records the outcome, if any, once every required shard needs {@link Next#NOTHING}. */
     Command.@Nullable Builder createResult();
 }

@@ -2,6 +2,7 @@ package org.mailrewind.coordinator.driver;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -27,7 +28,8 @@ final class TaskRunner {
     private final ShardTask task;
     private final Environment environment;
     private final Scheduler scheduler;
-    private int remainingShardCount;
+    private final BitSet remainingShards = new BitSet();
+    private boolean hasResult;
     private boolean cancelled;
 
     TaskRunner(ShardTask task, Environment environment) {
@@ -38,7 +40,7 @@ final class TaskRunner {
 
     void start() {
         int[] shards = task.listShards();
-        remainingShardCount = shards.length;
+        Arrays.stream(shards).forEach(remainingShards::set);
         Arrays.stream(shards).forEach(this::sendRequest);
     }
 
@@ -47,7 +49,7 @@ final class TaskRunner {
     }
 
     private void sendRequest(int shard) {
-        if (cancelled) {
+        if (cancelled || hasResult) {
             return;
         }
         ControlRequest request = task.createRequest(shard).setShard(shard).build();
@@ -78,11 +80,11 @@ final class TaskRunner {
             case CONTINUE -> sendRequest(shard);
             case POLL ->
                 scheduler.schedule(Math.max(0, nextPollMs - scheduler.getMonotonicMs()), () -> sendRequest(shard));
-            case NOTHING -> {
-                if (--remainingShardCount == 0) {
-                    logResult();
-                }
-            }
+            case NOTHING -> remainingShards.clear(shard);
+        }
+        if (!hasResult && remainingShards.stream().noneMatch(task::isRequired)) {
+            hasResult = true;
+            logResult();
         }
     }
 

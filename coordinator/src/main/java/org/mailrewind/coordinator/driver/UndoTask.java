@@ -42,6 +42,9 @@ final class UndoTask implements ShardTask {
     private final UndoProgress[] progressByShard;
     private final BitSet blockedShards = new BitSet();
 
+    /** With {@code allows_unavailable}: the blocked shards that do not answer. */
+    private final BitSet unavailableShards = new BitSet();
+
     /** The shards that have refused the commit, because they lack its replay, and those that are still repeating that. */
     private final BitSet refusingShards = new BitSet();
 
@@ -73,6 +76,7 @@ final class UndoTask implements ShardTask {
         Arrays.fill(progressByShard, UndoProgress.getDefaultInstance());
         maxWorkCountByShard = new long[shardCount];
         Arrays.fill(maxWorkCountByShard, -1);
+        undo.getOmittedShardsList().forEach(this::onUnavailable);
     }
 
     /** Shows the progress of an earlier directive of the same step until each shard answers this one. */
@@ -107,6 +111,7 @@ final class UndoTask implements ShardTask {
     @Override
     public Next onResponse(int shard, ControlResponse response) {
         UndoProgress progress = response.getUndoProgress();
+        markAvailable(shard);
         if (replayingShards.get(shard)) {
             replayingShards.set(shard, !progress.getDone() && !progress.getBlocked());
             return Next.POLL;
@@ -143,6 +148,7 @@ final class UndoTask implements ShardTask {
 
     @Override
     public Next onRefusal(int shard, RefusedException refused) {
+        markAvailable(shard);
         if (directive.getStep() == UndoStep.UNDO_STEP_COMMIT && !refusingShards.get(shard)) {
             refusingShards.set(shard);
             replayingShards.set(shard);
@@ -174,11 +180,33 @@ final class UndoTask implements ShardTask {
     @Override
     public void onUnavailable(int shard) {
         blockedShards.set(shard);
+        unavailableShards.set(shard, undo.getAllowsUnavailable() && directive.getStep() != UndoStep.UNDO_STEP_VERIFY);
+    }
+
+    private void markAvailable(int shard) {
+        if (unavailableShards.get(shard)) {
+            unavailableShards.clear(shard);
+            blockedShards.clear(shard);
+        }
+    }
+
+    /** A shard that has missed the replay refuses the commit, and then gets the replay first. */
+    @Override
+    public boolean isRequired(int shard) {
+        return !unavailableShards.get(shard)
+                || (directive.getStep() != UndoStep.UNDO_STEP_REWIND
+                        && directive.getStep() != UndoStep.UNDO_STEP_REPLAY);
     }
 
     @Override
     public Command.Builder createResult() {
-        StepSummary summary = summarize();
+        StepSummary summary = summarize().toBuilder()
+                .clearBlockedShards()
+                .addAllBlockedShards(blockedShards.stream()
+                        .filter(shard -> !unavailableShards.get(shard))
+                        .boxed()
+                        .toList())
+                .build();
         return Command.newBuilder()
                 .setStepEnded(StepResult.newBuilder()
                         .setSequence(directive.getSequence())
@@ -274,6 +302,7 @@ final class UndoTask implements ShardTask {
         }
         nodes.values().forEach(summary::addNodes);
         blockedShards.stream().forEach(summary::addBlockedShards);
+        unavailableShards.stream().forEach(summary::addUnavailableShards);
         return summary.setTotals(totals.build())
                 .setElapsedMs(Math.max(0, environment.scheduler().getTimeMs() - undo.getStepStartedMs()))
                 .build();

@@ -141,12 +141,14 @@ final class AuditEntries {
                 .getDomainsList()
                 .forEach(domain -> detail.append(" --domain ").append(domain));
         appendRepair(detail, open.getRepair());
+        detail.append(open.getAllowsUnavailable() ? " --allow-unavailable" : "");
         return createEntry(open.getGoal() == UndoGoal.UNDO_GOAL_MANUAL ? "undo rewind" : "undo run", detail.toString());
     }
 
     private static Optional<AuditEntry.Builder> describeChange(long id, ChangeUndo change) {
         StringBuilder detail = new StringBuilder(Names.formatUndo(id));
         appendRepair(detail, change.getRepair());
+        detail.append(change.getAllowsUnavailable() ? " --allow-unavailable" : "");
         change.getSkippedAddressesList()
                 .forEach(address -> detail.append(" --skip ").append(address));
         return createEntry(Names.formatAction(change.getAction()), detail.toString());

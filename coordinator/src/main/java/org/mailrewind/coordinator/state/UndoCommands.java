@@ -62,6 +62,7 @@ final class UndoCommands {
                 .setOrigin(origin)
                 .setGoal(request.getGoal())
                 .setIsConcurrent(isConcurrent)
+                .setAllowsUnavailable(request.getAllowsUnavailable())
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
                 .setClockSkewMs(clockSkewMs);
@@ -100,7 +101,9 @@ final class UndoCommands {
                         + " committed; run `undo replay`, review `undo report`, then run `undo commit`");
             }
         }
-        Undo.Builder undo = target.toBuilder();
+        Undo.Builder undo = target.toBuilder()
+                .setAllowsUnavailable(target.getAllowsUnavailable() || request.getAllowsUnavailable())
+                .clearOmittedShards();
         addSkippedAddresses(undo, request.getSkippedAddressesList());
         if (request.hasNotice()) {
             undo.setNotice(WordingLayers.merge(undo.getNotice(), request.getNotice()));
@@ -275,7 +278,10 @@ final class UndoCommands {
         if (current.isEmpty()) {
             return;
         }
-        Undo.Builder undo = current.get().toBuilder().setStepPending(false);
+        Undo.Builder undo = current.get().toBuilder()
+                .setStepPending(false)
+                .clearOmittedShards()
+                .addAllOmittedShards(result.getSummary().getUnavailableShardsList());
         switch (UndoDirectives.getStep(undo)) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY, UNDO_STEP_COMMIT -> undo.setSummary(result.getSummary());
             case UNDO_STEP_VERIFY -> undo.setVerification(result.getSummary());

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
@@ -31,13 +33,40 @@ class UndoTaskTest {
                             .setRpcAddress("host:1")
                             .build()),
                     1));
-    private final UndoTask task = new UndoTask(
-            Undo.newBuilder()
-                    .setId(1)
-                    .setSequence(2)
-                    .setState(UndoState.UNDO_STATE_COMMITTING)
-                    .build(),
-            new Environment(clock, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
+    private final UndoTask task = createTask(Undo.newBuilder().setState(UndoState.UNDO_STATE_COMMITTING));
+
+    @ParameterizedTest
+    @CsvSource({"REWOUND, true, false", "REPLAYING, true, false", "REPLAYING, false, true", "COMMITTING, true, true"})
+    void onlyAStepBeforeTheCommitEndsWithoutAnUnavailableShard(
+            String stateName, boolean allowsUnavailable, boolean isRequired) {
+        UndoTask degraded = createTask(Undo.newBuilder()
+                .setState(UndoState.valueOf("UNDO_STATE_" + stateName))
+                .setAllowsUnavailable(allowsUnavailable));
+        degraded.onUnavailable(0);
+        assertThat(degraded.isRequired(0)).isEqualTo(isRequired);
+    }
+
+    @Test
+    void omittedShardIsNoFailureAndIsRequiredOnceItAnswers() {
+        UndoTask degraded = createTask(Undo.newBuilder()
+                .setState(UndoState.UNDO_STATE_REPLAYING)
+                .setAllowsUnavailable(true)
+                .addOmittedShards(0));
+        var summary = degraded.createResult().getStepEnded().getSummary();
+        assertThat(summary.getUnavailableShardsList()).containsExactly(0);
+        assertThat(summary.getBlockedShardsList()).isEmpty();
+
+        degraded.onResponse(0, ControlResponse.getDefaultInstance());
+
+        assertThat(degraded.isRequired(0)).isTrue();
+    }
+
+    private UndoTask createTask(Undo.Builder undo) {
+        return new UndoTask(
+                undo.setId(1).setSequence(2).build(),
+                new Environment(
+                        clock, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
+    }
 
     @Test
     void lostCommitFinishesWithoutAShardWhoseHistoryHasExpired() {
