@@ -633,12 +633,13 @@ paths:
               properties:
                 skip: {type: array, items: {type: string}}
                 allow_unavailable: {$ref: "#/components/schemas/AllowUnavailable"}
+                stage: {$ref: "#/components/schemas/Stage", description: "Cut only these mailboxes over, and end in the state `staged`. Absent: all the rest."}
                 repair_revision: {type: integer, description: "From the reviewed report. Required unless the same token set the repair from the same address, and it has replaced no other."}
                 active_filter_version: {type: integer, description: "If given, nothing is committed once another filter is active."}
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/abort:
     post:
-      summary: Discard an undo whose commit has not started
+      summary: Discard an undo whose commit has not started. After a stage, end it as `committed` and leave the rest unchanged.
       parameters: [{$ref: "#/components/parameters/UndoId"}]
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
   /api/v1/undo/pause:
@@ -740,6 +741,11 @@ components:
       properties:
         scripts: {type: array, items: {properties: {name: {type: string}, size_bytes: {type: integer}, active: {type: boolean}}}}
         has_local_choice: {type: boolean, description: "A request other than an import has activated, deactivated or changed the active script"}
+    Stage:
+      properties:
+        mailboxes: {type: array, items: {type: string}}
+        domains: {type: array, items: {type: string}}
+        percent: {type: integer, minimum: 1, maximum: 100, default: 100, description: "The share of `mailboxes` and `domains`, or without them, of the undo's scope"}
     AllowUnavailable:
       type: boolean
       description: From now on the undo's rewind and replay end without the shards that do not answer. Its state stays `committing` until those return and are repaired.
@@ -951,7 +957,7 @@ components:
     Undo:
       properties:
         id: {type: [string, "null"]}
-        state: {enum: [rewound, replaying, replayed, committing, committed, aborted, null]}
+        state: {enum: [rewound, replaying, replayed, committing, staged, committed, aborted, null]}
         running: {type: boolean, description: "A phase is in progress. False while paused, or when only failed mailboxes remain."}
         paused: {type: boolean}
         in_force: {type: boolean, description: "Only in GET /api/v1/undos: it is committed, and not reverted for every mailbox"}
@@ -988,6 +994,9 @@ components:
         blocked_shards: {type: array, items: {type: integer}, description: "Unreachable, or with only failed mailboxes left"}
         allow_unavailable: {type: boolean}
         unavailable_shards: {type: array, items: {type: integer}, description: "With `allow_unavailable`: the shards that do not answer, and that the figures omit"}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "Empty once the commit covers the whole scope. A committed undo has stages if it was aborted after them."}
+        awaits_rest: {type: boolean, description: Another stage or the rest can follow}
+        stage_filter_version: {type: [integer, "null"], description: The filter version that was added for the stages' mailboxes}
         waiting_for_undo: {type: [string, "null"], description: The undo whose commit of an overlapping scope must finish first on some shard}
         open_undos: {type: array, items: {type: string}, description: "The ids of all open undos, oldest first. Absent from `GET /undos`."}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
@@ -1017,6 +1026,7 @@ components:
     Report:
       properties:
         unavailable_shards: {type: array, items: {type: integer}, description: The shards that the report omits}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "In the state `staged`, the totals are still the preview of the whole scope."}
         undo_id: {type: string}
         repair_revision: {type: integer}
         state: {type: string}

@@ -23,6 +23,7 @@ import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.filter.ActiveFilter;
+import org.mailrewind.shard.filter.ShardFilters;
 import org.mailrewind.shard.machine.ShardStateMachine;
 import org.mailrewind.shard.maintenance.MaintainedReplica;
 import org.mailrewind.shard.maintenance.Maintenance;
@@ -74,7 +75,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
     private final GapService gapService;
     private final Set<ValuePointer> valuesInRepair = ConcurrentHashMap.newKeySet();
     private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
-    private volatile ActiveFilter activeFilter = new ActiveFilter(0, "");
+    private volatile ShardFilters filters = ShardFilters.BUILT_IN;
     private volatile KeptData.LeaderHistory leaderHistory = KeptData.LeaderHistory.UNKNOWN;
     private volatile boolean leading;
 
@@ -284,8 +285,8 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
     }
 
     @Override
-    public ActiveFilter getActiveFilter() {
-        return activeFilter;
+    public ActiveFilter selectFilter(String address) {
+        return filters.selectFilter(address);
     }
 
     @Override
@@ -496,10 +497,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
         }
 
         private void updateFilter(ShardWriter state) {
-            long version = state.getFilterVersion();
-            if (version != activeFilter.getVersion()) {
-                activeFilter = new ActiveFilter(version, state.getFilterSource(version));
-            }
+            filters = filters.refresh(state);
         }
     }
 }

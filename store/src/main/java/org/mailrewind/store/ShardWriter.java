@@ -279,6 +279,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     public void activateFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {
         if (version > counters.filterVersion) {
             counters.filterVersion = version;
+            addFilter(version, source, undo, acceptedMs, recoveryEpoch);
+        }
+    }
+
+    /** Stores a version unless the shard has it. Precondition: it is not above the active one. */
+    public void addFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {
+        if (buffer.get(META, Keys.of(Keys.FILTER, version)) == null) {
             Encoder row = encodePosition().putString(source);
             Optional<HistoryGap> gap = findFirstGapAfterFilter(version, acceptedMs, recoveryEpoch);
             boolean isLost = counters.catchUpStage == HistoryGap.CatchUpStage.AWAITS_FILTER || gap.isPresent();

@@ -72,6 +72,9 @@ final class UndoJson {
                                 / 1e3);
         json.set("mailboxes", Json.toArray(undo.getScope().getAddressesList()));
         json.set("domains", Json.toArray(undo.getScope().getDomainsList()));
+        json.set("stages", describeStages(undo));
+        json.put("awaits_rest", undo.getExtent().getKeepsOpen());
+        json.put("stage_filter_version", undo.getStageFilterVersion() == 0 ? null : undo.getStageFilterVersion());
         json.set("repair", describeRepair(undo.getRepair()));
         json.set("notice", undo.hasNotice() ? NoticeRoutes.describeWording(undo.getNotice()) : null);
         json.set("filter_after_commit", describeFilterForecast(undo));
@@ -90,15 +93,19 @@ final class UndoJson {
     }
 
     static ObjectNode describeReport(Undo undo) {
-        UndoTotals totals = undo.getSummary().getTotals();
+        // Between two stages the operator still decides by the preview of the whole scope.
+        boolean isPreview = undo.getState() == UndoState.UNDO_STATE_STAGED && undo.hasPreview();
+        StepSummary summary = isPreview ? undo.getPreview() : undo.getSummary();
+        UndoTotals totals = summary.getTotals();
         ObjectNode json = Json.createObject()
                 .put("undo_id", Names.formatUndo(undo.getId()))
                 .put("repair_revision", undo.getRepairRevision())
                 .put("state", Names.formatState(undo.getState()))
                 .put(
                         "complete",
-                        undo.getSummary().getUnavailableShardsCount() == 0
-                                && (undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                        summary.getUnavailableShardsCount() == 0
+                                && (isPreview
+                                        || undo.getState() == UndoState.UNDO_STATE_REPLAYED
                                         || undo.getState() == UndoState.UNDO_STATE_COMMITTED))
                 .put("verbs_replayed", totals.getVerbsReplayed())
                 .put("mailboxes_changed", totals.getMailboxesChanged())
@@ -113,11 +120,20 @@ final class UndoJson {
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
-        json.set("unavailable_shards", Json.toArray(undo.getSummary().getUnavailableShardsList()));
+        json.set("unavailable_shards", Json.toArray(summary.getUnavailableShardsList()));
+        json.set("stages", describeStages(undo));
         json.set("totals", Json.toArray(totals.getChangeTotalsList(), UndoJson::describeChangeTotal));
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
         return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    private static JsonNode describeStages(Undo undo) {
+        return Json.toArray(undo.getExtent().getStagesList(), stage -> {
+            ObjectNode json = Json.createObject().put("percent", stage.getPercent());
+            json.set("mailboxes", Json.toArray(stage.getScope().getAddressesList()));
+            return json.set("domains", Json.toArray(stage.getScope().getDomainsList()));
+        });
     }
 
     private static @Nullable ObjectNode describeRescan(Undo undo) {

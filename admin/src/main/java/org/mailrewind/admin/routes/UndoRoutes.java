@@ -14,7 +14,9 @@ import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
+import org.mailrewind.client.CommitExtents;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
@@ -131,13 +133,36 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     }
 
     private JsonNode commit(Request request) throws InterruptedException {
-        Fields fields = request.readFields("skip", ALLOW_UNAVAILABLE, "repair_revision", "active_filter_version");
+        Fields fields =
+                request.readFields("skip", ALLOW_UNAVAILABLE, "repair_revision", "active_filter_version", "stage");
         ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
         if (backend.hasReachedLevel3()) {
             fields.findCount("active_filter_version").ifPresent(commit::setActiveFilterVersion);
         }
+        Optional<Fields> stage = fields.findObject("stage", "mailboxes", "domains", "percent");
+        if (stage.isPresent()) {
+            commit.setStage(parseStage(request, stage.get()));
+        }
         return change(request, commit, 0);
+    }
+
+    private CommitStage parseStage(Request request, Fields fields) throws InterruptedException {
+        backend.checkUpgradeFinished("a staged commit");
+        UndoScope scope = parseScope(backend, fields);
+        Optional<Long> percent = fields.findCount("percent");
+        if (percent.isEmpty() && scope.equals(UndoScope.getDefaultInstance())) {
+            throw ApiException.invalid("a stage needs a mailbox, a domain or a percentage");
+        }
+        if (percent.filter(value -> value < 1 || value > CommitExtents.MAX_PERCENT)
+                .isPresent()) {
+            throw ApiException.invalid("a stage's percentage must be from 1 to 100, not " + percent.get());
+        }
+        backend.checkPrecondition(request, () -> checkScope(backend, scope));
+        return CommitStage.newBuilder()
+                .setScope(scope)
+                .setPercent(percent.map(Long::intValue).orElse(CommitExtents.MAX_PERCENT))
+                .build();
     }
 
     private ChangeUndo.Builder parsePhase(Request request, Fields fields, UndoAction action)

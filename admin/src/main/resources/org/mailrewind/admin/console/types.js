@@ -54,7 +54,7 @@
  *   rescored: number, error: string | null}} Rescan
  */
 
-/** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "committed" | "aborted"} UndoState */
+/** @typedef {"rewound" | "replaying" | "replayed" | "committing" | "staged" | "committed" | "aborted"} UndoState */
 
 /**
  * @typedef {{name: string, shards_done: number, shards_total: number, mailboxes_done: number,
@@ -77,7 +77,8 @@
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
  *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
  *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[],
- *   allow_unavailable: boolean, unavailable_shards: number[]}} Undo
+ *   allow_unavailable: boolean, unavailable_shards: number[], awaits_rest: boolean,
+ *   stages: {mailboxes: string[], domains: string[], percent: number}[]}} Undo
  */
 
 /** @typedef {Undo & {in_force: boolean, reverted_by: string[]}} ListedUndo */

@@ -2,7 +2,15 @@
 
 /** @import { Filter, Undo } from "./types.js" */
 import { getJson } from "./api.js";
-import { renderActionButton, renderCard, renderNotice, renderTable, requestConfirmation } from "./components.js";
+import {
+  createTextInput,
+  renderActionButton,
+  renderCard,
+  renderField,
+  renderNotice,
+  renderTable,
+  requestConfirmation,
+} from "./components.js";
 import { a, button, div, p, span, strong } from "./dom.js";
 import { DIFFERENT_DRAFT_TEXT, describeRevision } from "./draft-notices.js";
 import {
@@ -40,7 +48,7 @@ async function commitUndo(undo) {
     hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
     p(
       {},
-      "The preview has ",
+      undo.state === "staged" ? "The stages so far have " : "The preview has ",
       strong({}, formatQuantity(undo.changes, "message change")),
       " in ",
       strong({}, formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")),
@@ -60,8 +68,41 @@ async function commitUndo(undo) {
 }
 
 /** @param {Undo} undo */
+async function commitStage(undo) {
+  const names = createTextInput({ name: "stage" });
+  const percent = createTextInput({ name: "percent", inputmode: "numeric" });
+  const description = [
+    renderField("Mailboxes and domains", names, "Separated by commas. Empty selects the undo's whole scope."),
+    renderField("Percent of those", percent, "From 1 to 100. Empty selects all of those."),
+    renderRepairSummary(undo),
+    renderNotice("warning", "A stage cannot be aborted, and the repair cannot be revised afterwards."),
+  ];
+  if (await requestConfirmation(`Commit a stage of undo ${undo.id}?`, description, "Commit stage", "primary")) {
+    const list = names.value.split(/[\s,]+/).filter(Boolean);
+    const percentText = percent.value.trim();
+    if (!/^\d*$/.test(percentText)) {
+      throw new Error("The percentage must be a whole number from 1 to 100.");
+    }
+    await changeUndo("commit", undo, {
+      repair_revision: undo.repair_revision,
+      active_filter_version: undo.filter_after_commit?.active_version,
+      stage: {
+        mailboxes: list.filter((name) => name.includes("@")),
+        domains: list.filter((name) => !name.includes("@")),
+        percent: percentText === "" ? undefined : Number(percentText),
+      },
+    });
+  }
+}
+
+/** @param {Undo} undo */
 async function abortUndo(undo) {
-  const description = p({}, "The replay is discarded. No mailbox has changed, and the active filter stays as it is.");
+  const description = p(
+    {},
+    undo.state === "staged"
+      ? "The stages stay repaired, and return to the active filter. The other mailboxes stay unchanged."
+      : "The replay is discarded. No mailbox has changed, and the active filter stays as it is.",
+  );
   if (await requestConfirmation(`Abort undo ${undo.id}?`, description, "Abort undo", "destructive")) {
     await changeUndo("abort", undo);
   }
@@ -92,11 +133,13 @@ export function renderControls(undo, options) {
   const primary = { ...options, variant: "primary" };
   const isWorking = undo.state === "replaying" || undo.state === "committing";
   return [
-    ["rewound", "replaying", "replayed"].includes(undo.state) &&
+    ["rewound", "replaying", "replayed", "staged"].includes(undo.state) &&
       renderActionButton("Abort…", options, () => abortUndo(undo)),
     isWorking && !undo.paused && renderActionButton("Pause", options, () => changeUndo("pause", undo)),
     undo.paused && undo.finished_at === null && renderActionButton("Resume", primary, () => changeUndo("resume", undo)),
     undo.state === "rewound" && renderActionButton("Replay", primary, () => changeUndo("replay", undo)),
+    ["replayed", "staged"].includes(undo.state) && renderActionButton("Stage…", options, () => commitStage(undo)),
+    undo.state === "staged" && renderActionButton("Commit the rest…", primary, () => commitUndo(undo)),
     undo.state === "replayed" && renderActionButton("Commit…", primary, () => commitUndo(undo)),
     undo.state === "committed" &&
       !undo.running &&
@@ -129,7 +172,10 @@ async function repeatStep(undo, skip) {
     openUndo = await changeUndo("rewind", null, buildRewindRequest(draft));
     recordSentRepair(await changeUndo("repair", openUndo, repair));
   }
-  await changeUndo(undo.state === "committing" ? "commit" : "replay", openUndo, { skip });
+  await changeUndo(undo.state === "committing" ? "commit" : "replay", openUndo, {
+    skip,
+    stage: undo.awaits_rest ? undo.stages.at(-1) : undefined,
+  });
 }
 
 /**

@@ -20,6 +20,7 @@ const STATE_TONES = {
   replaying: "info",
   replayed: "info",
   committing: "warning",
+  staged: "warning",
   committed: "success",
   aborted: "neutral",
 };
@@ -67,6 +68,12 @@ export function renderRepairSummary(undo) {
   const rows = [
     ["Rewind point", undo.to],
     ["Scope", describeScope(undo) || "All mailboxes"],
+    [
+      "Stages",
+      undo.stages
+        .map((stage) => `${stage.percent}% of ${[...stage.mailboxes, ...stage.domains].join(", ") || "all mailboxes"}`)
+        .join("; "),
+    ],
     ["Filter", repair.filter === null ? "Not replaced" : pre({ class: "script", tabindex: 0 }, repair.filter)],
     [
       "Filter ends at",
@@ -102,8 +109,12 @@ export function renderProgress(undo) {
     return renderRescanProgress(undo.rescan, undo.paused);
   }
   const { mailboxes_done: done, mailboxes_total: total } = undo.verification ?? undo;
-  const phase = undo.verification ? "Verification" : undo.state.startsWith("commit") ? "Cutover" : "Replay";
-  const isComplete = !undo.running && ["replayed", "committed"].includes(undo.state);
+  const phase = undo.verification
+    ? "Verification"
+    : ["committing", "staged", "committed"].includes(undo.state)
+      ? "Cutover"
+      : "Replay";
+  const isComplete = !undo.running && ["replayed", "staged", "committed"].includes(undo.state);
   const skippedCount = undo.skipped_mailboxes.length;
   const completion =
     skippedCount === 0

@@ -44,10 +44,15 @@ function renderStateNotice(undo) {
           ? "The cutover is paused. Mail keeps flowing, and the remaining mailboxes are on their old timeline."
           : "Mailboxes are being cut over. The cluster continues if you close this page.",
       );
+    case "staged":
+      return renderNotice(
+        "warning",
+        "The stages are cut over. The other mailboxes await another stage, the rest or an abort.",
+      );
     case "committed":
       return renderNotice(
         "success",
-        span({}, `Undo ${undo.id} is committed.`),
+        span({}, `Undo ${undo.id} is committed${undo.stages.length > 0 ? ", for its stages only" : ""}.`),
         renderLinkButton("#preview", "Show changes", "small"),
       );
     case "aborted":

@@ -220,7 +220,7 @@ final class UndoCommands extends BaseCommand {
         if (!confirmed && undo.path("state").asText().equals("replayed")) {
             String id = undo.path("id").asText();
             JsonNode report = getClient().get(Resource.of("undo", "report").with("id", id));
-            String action = confirmCommit(report) ? "commit" : "abort";
+            String action = confirmCommit(report, "these changes") ? "commit" : "abort";
             ObjectNode answer = Json.createObject();
             if (action.equals("commit")) {
                 answer.set("repair_revision", openedUndo.path("repair_revision"));
@@ -325,8 +325,12 @@ final class UndoCommands extends BaseCommand {
                 UndoText::formatInspection);
     }
 
-    @Command(name = "commit", description = "Cut every mailbox over to the new timeline. This cannot be aborted.")
+    @Command(
+            name = "commit",
+            description =
+                    "Cut every remaining mailbox over to the new timeline, or only a stage. This cannot be aborted.")
     int commitUndo(
+            @Mixin StageOptions stage,
             @Mixin PhaseOptions phase,
             @Option(
                             names = "--revision",
@@ -338,6 +342,9 @@ final class UndoCommands extends BaseCommand {
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
         ObjectNode body = phase.toJson().put("repair_revision", revision);
+        if (stage.isPresent()) {
+            body.set("stage", stage.toJson());
+        }
         String targetId = id;
         // Operators who share a token and a machine look alike to the cluster, so each confirms what is committed.
         if (revision == null
@@ -346,10 +353,14 @@ final class UndoCommands extends BaseCommand {
                         .get(Resource.of("undo").with("id", id))
                         .path("state")
                         .asText()
-                        .equals("replayed")) {
+                        .matches("replayed|staged")) {
             JsonNode report = getClient().get(Resource.of("undo", "report").with("id", id));
             targetId = report.path("undo_id").asText();
-            if (!confirmCommit(report)) {
+            if (!confirmCommit(
+                    report,
+                    stage.isPresent()
+                            ? "these changes for " + StageOptions.formatStage(stage.toJson())
+                            : "these changes")) {
                 throw new IOException("nothing was committed, and the undo is still open");
             }
             body.set("repair_revision", report.path("repair_revision"));
@@ -358,7 +369,7 @@ final class UndoCommands extends BaseCommand {
                 addReviewedFilterVersion(body, report);
             }
         }
-        return printOutcome(runPhase("commit", targetId, body), "committed");
+        return printOutcome(runPhase("commit", targetId, body), stage.isPresent() ? "staged" : "committed");
     }
 
     /** A filter change alters the outcome that {@code report} shows, but not the repair revision. */
@@ -369,18 +380,22 @@ final class UndoCommands extends BaseCommand {
         }
     }
 
-    private boolean confirmCommit(JsonNode report) throws IOException {
+    private boolean confirmCommit(JsonNode report, String subject) throws IOException {
         getErrorOutput().print(UndoText.formatReport(report));
-        getErrorOutput().append("\nCommit these changes? [y/N] ").flush();
+        getErrorOutput().append("\nCommit " + subject + "? [y/N] ").flush();
         boolean isConfirmed = Prompts.readConfirmation();
         getErrorOutput().println();
         return isConfirmed;
     }
 
-    @Command(name = "abort", description = "Discard an undo whose commit has not started.")
+    @Command(
+            name = "abort",
+            description =
+                    "Discard an undo whose commit has not started. After a stage, leave the other mailboxes unchanged.")
     int abortUndo(@Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
-        return printOutcome(runPhase("abort", id, Json.createObject()), "aborted");
+        JsonNode undo = runPhase("abort", id, Json.createObject());
+        return printOutcome(undo, undo.path("stages").isEmpty() ? "aborted" : "committed");
     }
 
     @Command(name = "pause", description = "Stop the replay or the cutover between two mailboxes.")

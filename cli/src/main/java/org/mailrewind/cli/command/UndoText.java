@@ -10,7 +10,10 @@ import static org.mailrewind.cli.output.Text.formatValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.output.ProgressBar;
 
@@ -35,6 +38,7 @@ final class UndoText {
         for (String field : List.of("verbs_replayed", "mailboxes_changed", "changes", "compensations")) {
             view.put(field, formatCount(undo.path(field).asLong()));
         }
+        view.put("stages", formatStages(undo));
         view.set("verification", undo.path("verification").get("state"));
         return formatFields(
                         view,
@@ -44,12 +48,14 @@ final class UndoText {
                         "repair_revision",
                         "mailboxes",
                         "domains",
+                        "stages",
                         "elapsed",
                         "verbs_replayed",
                         "mailboxes_done",
                         "mailboxes_changed",
                         "changes",
                         "compensations",
+                        "stage_filter_version",
                         "activated_filter_version",
                         "blocked_shards",
                         "unavailable_shards",
@@ -62,6 +68,12 @@ final class UndoText {
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
+    }
+
+    private static @Nullable String formatStages(JsonNode undo) {
+        StringJoiner text = new StringJoiner("; ");
+        undo.path("stages").forEach(stage -> text.add(StageOptions.formatStage(stage)));
+        return text.length() == 0 ? null : text.toString();
     }
 
     private static String formatOversizedMailboxes(JsonNode undo) {
@@ -119,6 +131,9 @@ final class UndoText {
                         "already_sent_mail",
                         "compensations",
                         "skipped_mailboxes")
+                + (report.path("stages").isEmpty()
+                        ? ""
+                        : "\nCut over: " + formatValue(TextNode.valueOf(formatStages(report))) + ".\n")
                 + RescanText.formatSummary(report.path("rescan"))
                 + formatOversizedMailboxes(report)
                 + formatSection(
@@ -233,7 +248,18 @@ final class UndoText {
             case "replayed" ->
                 "\nNext: `undo report` to preview, then `undo commit --revision "
                         + undo.path("repair_revision").asLong() + "` or `undo abort`.";
-            case "committing" -> "\nNext: `undo commit` to retry (with --skip ADDRESS to omit a mailbox).";
+            case "committing" ->
+                "\nNext: `undo commit`" + (undo.path("awaits_rest").asBoolean() ? " with the last stage's options" : "")
+                        + " to retry (with --skip ADDRESS to omit a mailbox).";
+            case "staged" ->
+                "\nNext: `undo commit --revision "
+                        + undo.path("repair_revision").asLong()
+                        + "` for another stage or the rest, or `undo abort` to leave the rest unchanged.";
+            case "committed" ->
+                undo.path("stages").isEmpty()
+                        ? ""
+                        : "\nOnly the stages are committed. `undo run --revert-undo "
+                                + undo.path("id").asText() + "` takes them back.";
             default -> "";
         };
     }

@@ -70,7 +70,7 @@ final class Queries {
     }
 
     private static Undo abridge(Undo undo) {
-        Undo.Builder abridged = undo.toBuilder().clearNotice();
+        Undo.Builder abridged = undo.toBuilder().clearNotice().clearPreview();
         abridged.getSummaryBuilder()
                 .clearNodes()
                 .getTotalsBuilder()

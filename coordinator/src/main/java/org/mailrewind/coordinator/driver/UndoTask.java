@@ -255,7 +255,7 @@ final class UndoTask implements ShardTask {
                 stored.toBuilder().setSummary(summarizeRunningStep()).build();
             case UNDO_STATE_COMMITTED ->
                 stored.toBuilder().setVerification(summarizeRunningStep()).build();
-            case UNDO_STATE_REPLAYED, UNDO_STATE_ABORTED, UNRECOGNIZED -> stored;
+            case UNDO_STATE_REPLAYED, UNDO_STATE_STAGED, UNDO_STATE_ABORTED, UNRECOGNIZED -> stored;
         };
     }
 

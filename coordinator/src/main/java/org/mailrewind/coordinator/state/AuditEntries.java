@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.RestoreRequest;
+import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
@@ -78,9 +79,12 @@ final class AuditEntries {
     static List<AuditEntry> describeUndoEffects(
             CoordinatorState before, CoordinatorStateOrBuilder after, Command command, Origin origin) {
         return States.listChangeableUndos(before).stream()
-                .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
-                .flatMap(undo -> States.findUndo(after, undo.getId()).stream())
-                .filter(undo -> !UndoTransitions.isRevisable(undo.getState()))
+                .flatMap(previous -> States.findUndo(after, previous.getId())
+                        .filter(undo -> UndoTransitions.isRevisable(previous.getState())
+                                ? !UndoTransitions.isRevisable(undo.getState())
+                                : command.hasChangeUndo()
+                                        && undo.getActivatedFilterVersion() != previous.getActivatedFilterVersion())
+                        .stream())
                 .flatMap(undo -> describeEffects(undo, command, origin).stream())
                 .toList();
     }
@@ -96,6 +100,10 @@ final class AuditEntries {
         }
         if (undo.getActivatedFilterVersion() != 0) {
             createEntry("filter set", "version " + undo.getActivatedFilterVersion() + ", activated by undo " + name)
+                    .ifPresent(entries::add);
+        }
+        if (undo.getStageFilterVersion() != 0 && undo.getExtent().getKeepsOpen()) {
+            createEntry("filter set", "version " + undo.getStageFilterVersion() + ", for the stages of undo " + name)
                     .ifPresent(entries::add);
         }
         Origin author = command.hasChangeUndo()
@@ -134,12 +142,7 @@ final class AuditEntries {
     private static Optional<AuditEntry.Builder> describeOpening(long id, OpenUndo open) {
         StringBuilder detail =
                 new StringBuilder(Names.formatUndo(id) + " --to " + Names.formatPoint(open.getRewindPoint()));
-        open.getScope()
-                .getAddressesList()
-                .forEach(address -> detail.append(" --mailbox ").append(address));
-        open.getScope()
-                .getDomainsList()
-                .forEach(domain -> detail.append(" --domain ").append(domain));
+        appendScope(detail, open.getScope());
         appendRepair(detail, open.getRepair());
         detail.append(open.getAllowsUnavailable() ? " --allow-unavailable" : "");
         return createEntry(open.getGoal() == UndoGoal.UNDO_GOAL_MANUAL ? "undo rewind" : "undo run", detail.toString());
@@ -149,9 +152,18 @@ final class AuditEntries {
         StringBuilder detail = new StringBuilder(Names.formatUndo(id));
         appendRepair(detail, change.getRepair());
         detail.append(change.getAllowsUnavailable() ? " --allow-unavailable" : "");
+        if (change.hasStage()) {
+            appendScope(detail, change.getStage().getScope());
+            detail.append(" --percent ").append(change.getStage().getPercent());
+        }
         change.getSkippedAddressesList()
                 .forEach(address -> detail.append(" --skip ").append(address));
         return createEntry(Names.formatAction(change.getAction()), detail.toString());
+    }
+
+    private static void appendScope(StringBuilder detail, UndoScope scope) {
+        scope.getAddressesList().forEach(address -> detail.append(" --mailbox ").append(address));
+        scope.getDomainsList().forEach(domain -> detail.append(" --domain ").append(domain));
     }
 
     private static Optional<AuditEntry.Builder> describeNotice(SetNotice change) {

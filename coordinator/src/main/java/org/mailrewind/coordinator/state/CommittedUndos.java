@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.mailrewind.client.CommitExtents;
 import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Undo;
@@ -36,27 +38,35 @@ public final class CommittedUndos {
         return undo.getState() == UndoState.UNDO_STATE_COMMITTED
                 && Stream.concat(Stream.of(undo), revertingUndosLatestFirst.stream())
                         .flatMap(scoped -> Stream.concat(
-                                listSampleAddresses(scoped.getScope()), getSkippedAddresses(scoped).stream()))
+                                listScopes(scoped).flatMap(CommittedUndos::listSampleAddresses),
+                                getSkippedAddresses(scoped).stream()))
                         .anyMatch(address -> isInForce(undo, address));
     }
 
     /** Returns whether the repair of a committed {@code undo} is in force for the mailboxes that no scope lists. */
     boolean isInForceOutsideScopes(Undo undo) {
-        return isInForce(undo, "@");
+        return !undo.hasExtent() && isInForce(undo, "@");
     }
 
     private boolean isInForce(Undo undo, String address) {
         Set<Long> revertedIds = new HashSet<>();
         for (Undo reverting : revertingUndosLatestFirst) {
-            if (!revertedIds.contains(reverting.getId()) && hasReached(reverting, address)) {
+            if (!revertedIds.contains(reverting.getId()) && hasReached(reverting, address, CommitExtents.MAX_PERCENT)) {
                 revertedIds.addAll(reverting.getRepair().getRevertedUndosList());
             }
         }
-        return hasReached(undo, address) && !revertedIds.contains(undo.getId());
+        return hasReached(undo, address, 1) && !revertedIds.contains(undo.getId());
     }
 
-    private boolean hasReached(Undo undo, String address) {
-        return UndoScopes.contains(undo.getScope(), address)
+    /** A sample address represents many mailboxes, of which a stage must have reached {@code minPercent}. */
+    private boolean hasReached(Undo undo, String address, int minPercent) {
+        boolean isInExtent = undo.hasExtent() && address.startsWith("@")
+                ? undo.getExtent().getStagesList().stream()
+                        .anyMatch(stage ->
+                                stage.getPercent() >= minPercent && UndoScopes.contains(stage.getScope(), address))
+                : CommitExtents.contains(undo.getExtent(), address);
+        return isInExtent
+                && UndoScopes.contains(undo.getScope(), address)
                 && !getSkippedAddresses(undo).contains(address);
     }
 
@@ -97,7 +107,8 @@ public final class CommittedUndos {
                 .filter(undo -> address.isEmpty() ? isInForce(undo) : isInForce(undo, address))
                 .toList();
         return cancellations.stream()
-                .filter(undo -> isComplete == (!address.isEmpty() || coversSkippedAddresses(cancellations, undo)))
+                .filter(undo -> isComplete
+                        == (!address.isEmpty() || (!undo.hasExtent() && coversSkippedAddresses(cancellations, undo))))
                 .map(Undo::getId)
                 .toList();
     }
@@ -106,6 +117,12 @@ public final class CommittedUndos {
         return getSkippedAddresses(undo).stream()
                 .filter(address -> UndoScopes.contains(undo.getScope(), address))
                 .allMatch(address -> cancellations.stream().anyMatch(cancellation -> isInForce(cancellation, address)));
+    }
+
+    private static Stream<UndoScope> listScopes(Undo undo) {
+        return Stream.concat(
+                Stream.of(undo.getScope()),
+                undo.getExtent().getStagesList().stream().map(CommitStage::getScope));
     }
 
     /** {@code @domain} represents a domain's addresses that no scope lists, and {@code @} all other addresses. */

@@ -120,11 +120,11 @@ public final class LostDirectives {
     private static void addSteps(CoordinatorState state, Undo recorded, long shardSequence, List<Step> steps) {
         boolean isCommitted = recorded.getState() == UndoState.UNDO_STATE_COMMITTED;
         Undo undo = isCommitted ? endRangeAtCommit(recorded) : recorded;
-        if (isCommitted || undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
+        if (UndoDirectives.getStep(undo) == UndoStep.UNDO_STEP_COMMIT) {
             steps.add(new Step(createReplay(state, undo), undo.getSequence() - 1 > shardSequence));
         }
-        // The coordinator takes these two states as finished on every shard.
-        boolean isAwaited = isCommitted || undo.getState() == UndoState.UNDO_STATE_REPLAYED;
+        // The coordinator takes these states as finished on every shard.
+        boolean isAwaited = isCommitted || UndoTransitions.awaitsCommit(undo.getState());
         UndoDirective.Builder present = UndoDirectives.create(undo, state).toBuilder();
         steps.add(new Step(present.setPaused(present.getPaused() && !isAwaited).build(), isAwaited));
     }

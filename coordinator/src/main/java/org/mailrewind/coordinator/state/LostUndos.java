@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.mailrewind.client.CommitExtents;
+import org.mailrewind.client.proto.CommitExtent;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -55,6 +57,12 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
             // An adoption from another shard may have raised the last sequence.
             return directive.getUndo()
                     > States.findLatestUndo(state).map(Undo::getId).orElse(0L);
+        }
+        Optional<Undo> staged = States.findUndo(state, directive.getUndo())
+                .filter(undo -> undo.getExtent().getKeepsOpen());
+        if (staged.isPresent()) {
+            CommitExtent extent = staged.get().getExtent();
+            return !CommitExtents.merge(extent, directive.getExtent()).equals(extent);
         }
         // A full list drops its oldest undos.
         return States.findUndo(state, directive.getUndo())
@@ -153,7 +161,14 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         for (int index = 0; index < state.getUndosCount(); index++) {
             Undo undo = state.getUndos(index);
             Long version = versionsByUndo.get(undo.getId());
-            if (version != null && undo.getCommitStartedMs() != 0 && undo.getActivatedFilterVersion() == 0) {
+            boolean isOfStage = undo.hasExtent()
+                    || (version != null
+                            && undo.getStageFilterVersion() != 0
+                            && version <= undo.getStageFilterVersion() + 1);
+            if (version != null
+                    && !isOfStage
+                    && undo.getCommitStartedMs() != 0
+                    && undo.getActivatedFilterVersion() == 0) {
                 state.setUndos(
                         index,
                         undo.toBuilder()
@@ -180,6 +195,15 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
     }
 
     private void adoptCommit(Undo.Builder undo, UndoDirective directive) {
+        if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+            StagedCommits.setExtent(
+                    undo,
+                    undo.getCommitStartedMs() == 0
+                            ? directive.getExtent()
+                            : CommitExtents.merge(undo.getExtent(), directive.getExtent()));
+            undo.setStageFilterVersion(Math.max(
+                    undo.getStageFilterVersion(), directive.getStageFilter().getVersion()));
+        }
         if (undo.getCommitStartedMs() == 0) {
             // The shard's points are widened already.
             undo.setRepair(directive.getRepair())

@@ -18,9 +18,9 @@ import org.mailrewind.model.FeatureLevel;
 public final class RepairFilters {
     private RepairFilters() {}
 
-    /** Returns {@code undo} with its {@code filter_forecast}, unless its commit has started or it was aborted. */
+    /** Returns {@code undo} with its {@code filter_forecast}, unless it has ended or is committing. */
     public static Undo addForecast(CoordinatorStateOrBuilder state, Undo undo) {
-        if (!UndoTransitions.isRevisable(undo.getState())) {
+        if (!UndoTransitions.isRevisable(undo.getState()) && undo.getState() != UndoState.UNDO_STATE_STAGED) {
             return undo;
         }
         FilterForecast.Builder forecast = FilterForecast.newBuilder()

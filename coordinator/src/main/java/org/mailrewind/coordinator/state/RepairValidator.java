@@ -122,7 +122,10 @@ final class RepairValidator {
                         () -> Refusals.createInvalidArgument("there is no " + name + "; `undo list` shows the undos"));
         if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
             throw Refusals.createInvalidArgument(
-                    name + " is " + Names.formatState(undo.getState()) + ", and only a committed undo can be reverted");
+                    name + " is " + Names.formatState(undo.getState()) + ", and only a committed undo can be reverted"
+                            + (undo.getState() == UndoState.UNDO_STATE_STAGED
+                                    ? "; `undo abort` ends it with the stages so far"
+                                    : ""));
         }
         // Every shard activates an undo's filter before its first cutover.
         boolean atActivation =

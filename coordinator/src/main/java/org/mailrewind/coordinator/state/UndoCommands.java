@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.mailrewind.client.proto.CommitExtent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Repair;
@@ -108,7 +109,7 @@ final class UndoCommands {
         if (request.hasNotice()) {
             undo.setNotice(WordingLayers.merge(undo.getNotice(), request.getNotice()));
         }
-        applyAction(undo, request.getAction(), request.getRepair());
+        applyAction(undo, request);
         advanceToGoal(undo);
         store(undo);
         return undo.getId();
@@ -164,7 +165,7 @@ final class UndoCommands {
                         || (!origin.getClientSession().isEmpty()
                                 && origin.getClientSession().equals(author.getClientSession())));
         boolean reviewed = reviewedRevision == 0
-                ? sentByAuthor || undo.getState() != UndoState.UNDO_STATE_REPLAYED
+                ? sentByAuthor || !UndoTransitions.awaitsCommit(undo.getState())
                 : reviewedRevision == undo.getRepairRevision();
         if (!reviewed) {
             throw Refusals.createConflict("undo " + Names.formatUndo(undo.getId()) + " has repair revision "
@@ -198,7 +199,7 @@ final class UndoCommands {
     /** A filter change ends the range of the repair's filter without a new revision. */
     private void checkActiveFilter(Undo undo, ChangeUndo request) {
         long activeVersion = States.getActiveFilter(state).getVersion();
-        if (undo.getState() == UndoState.UNDO_STATE_REPLAYED
+        if (UndoTransitions.awaitsCommit(undo.getState())
                 && request.hasActiveFilterVersion()
                 && request.getActiveFilterVersion() != activeVersion) {
             throw Refusals.createConflict("Nothing was committed: another filter has become active, version "
@@ -239,7 +240,9 @@ final class UndoCommands {
     }
 
     private void applyAdoptedFilter(Undo.Builder undo, FilterScript filter, boolean becomesActive) {
-        if (!undo.getRepair().hasFilterSource()) {
+        // The versions of a stage do not end the range of their own repair.
+        if (!undo.getRepair().hasFilterSource()
+                || (filter.getUndo() == undo.getId() && States.allowsConcurrentUndos(state))) {
             return;
         }
         boolean followsRepair = isSetAfterRepair(filter, undo);
@@ -293,7 +296,7 @@ final class UndoCommands {
         } else if (canSkipFailedMailboxes(undo, result.getSummary())) {
             List<MailboxError> errors = result.getSummary().getErrorsList();
             addSkippedAddresses(undo.addAllOversizedMailboxes(errors), listAddresses(errors));
-            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY);
         } else if (result.getSummary().getBlockedShardsCount() > 0) {
             failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else if (result.getUnmatchedClientsCount() > 0) {
@@ -308,9 +311,12 @@ final class UndoCommands {
                     undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else {
             if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
-                undo.setFinishedMs(origin.getTimeMs()).setPaused(false).setError(result.getOmission());
+                undo.setPaused(false).setError(result.getOmission());
+                if (!undo.getExtent().getKeepsOpen()) {
+                    undo.setFinishedMs(origin.getTimeMs()).clearPreview();
+                }
             }
-            undo.setState(UndoTransitions.getStateAfterStep(undo.getState()));
+            undo.setState(UndoTransitions.getStateAfterStep(undo));
             advanceToGoal(undo);
         }
         store(undo);
@@ -356,9 +362,16 @@ final class UndoCommands {
         undo.clearOversizedMailboxes().clearSkippedAddresses().addAllSkippedAddresses(skipped);
     }
 
-    private void applyAction(Undo.Builder undo, UndoAction action, Repair repair) {
+    private void applyAction(Undo.Builder undo, UndoAction action) {
+        applyAction(undo, ChangeUndo.newBuilder().setAction(action).build());
+    }
+
+    private void applyAction(Undo.Builder undo, ChangeUndo request) {
+        UndoAction action = request.getAction();
+        Repair repair = request.getRepair();
+        Undo previous = undo.build();
         UndoState before = undo.getState();
-        UndoState after = UndoTransitions.getStateAfterAction(undo.build(), action);
+        UndoState after = UndoTransitions.getStateAfterAction(previous, action);
         undo.setState(after);
         switch (action) {
             case UNDO_ACTION_REPAIR -> {
@@ -381,14 +394,19 @@ final class UndoCommands {
                 }
             }
             case UNDO_ACTION_COMMIT -> {
-                if (before == UndoState.UNDO_STATE_REPLAYED) {
-                    startCommit(undo);
+                CommitExtent extent = StagedCommits.getNextExtent(previous, request);
+                if (UndoTransitions.awaitsCommit(before) || !extent.equals(undo.getExtent())) {
+                    startCommit(undo, extent);
                 } else if (before == UndoState.UNDO_STATE_COMMITTING) {
                     renewDirective(undo.setPaused(false));
                 }
             }
             case UNDO_ACTION_ABORT -> {
-                if (before != after) {
+                if (undo.getExtent().getKeepsOpen()) {
+                    startCommit(
+                            undo,
+                            undo.getExtent().toBuilder().setKeepsOpen(false).build());
+                } else if (before != after) {
                     startStep(undo.setPaused(false).setFinishedMs(origin.getTimeMs()));
                 }
             }
@@ -438,15 +456,19 @@ final class UndoCommands {
         UndoConflicts.checkVerdictsDisjoint(state, undo);
     }
 
-    private void startCommit(Undo.Builder undo) {
+    private void startCommit(Undo.Builder undo, CommitExtent extent) {
         if (undo.getIsConcurrent()) {
             undo.setFirstOpenUndo(States.listOpenUndos(state).getFirst().getId());
         }
-        RepairFilters.findSourceToActivate(state, undo)
-                .ifPresent(source -> undo.setActivatedFilterVersion(catalog.addFilter(source, undo.getId())));
-        startStep(undo.setPaused(false)
-                .setCommitStartedMs(origin.getTimeMs())
-                .setCommitRecoveryEpoch(States.getRecoveryEpoch(state)));
+        StagedCommits.setExtent(undo, extent);
+        StagedCommits.addFilters(state, catalog, undo);
+        if (undo.getCommitStartedMs() == 0) {
+            undo.setCommitStartedMs(origin.getTimeMs()).setCommitRecoveryEpoch(States.getRecoveryEpoch(state));
+            if (extent.getKeepsOpen()) {
+                undo.setPreview(undo.getSummary());
+            }
+        }
+        startStep(undo.setPaused(false));
     }
 
     private void advanceToGoal(Undo.Builder undo) {
@@ -455,16 +477,16 @@ final class UndoCommands {
         }
         if (undo.getState() == UndoState.UNDO_STATE_REWOUND
                 || (undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT && hasOutdatedReplay(undo))) {
-            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY);
         } else if (undo.getState() == UndoState.UNDO_STATE_REPLAYED && undo.getGoal() == UndoGoal.UNDO_GOAL_COMMIT) {
-            applyAction(undo, UndoAction.UNDO_ACTION_COMMIT, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_COMMIT);
         }
     }
 
     /** Aborts the undo if {@code abort} is set and it still can be aborted; otherwise it waits for the operator. */
     private void failStep(Undo.Builder undo, String error, boolean abort) {
         if (abort && UndoTransitions.isRevisable(undo.getState())) {
-            applyAction(undo, UndoAction.UNDO_ACTION_ABORT, undo.getRepair());
+            applyAction(undo, UndoAction.UNDO_ACTION_ABORT);
         }
         undo.setError(error);
     }
@@ -475,7 +497,10 @@ final class UndoCommands {
                 .map(error -> " (" + error.getAddress() + ": " + error.getMessage() + ")")
                 .orElse("");
         String nextStep = switch (UndoDirectives.getStep(undo)) {
-            case UNDO_STEP_COMMIT -> "`undo commit` retries them, and `--skip ADDRESS` finishes without a mailbox";
+            case UNDO_STEP_COMMIT ->
+                undo.getExtent().getKeepsOpen()
+                        ? "`undo commit` with this stage's options retries them, and `--skip ADDRESS` finishes without a mailbox"
+                        : "`undo commit` retries them, and `--skip ADDRESS` finishes without a mailbox";
             case UNDO_STEP_VERIFY -> "`undo verify` retries them";
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY, UNDO_STEP_ABORT, UNRECOGNIZED ->
                 "nothing has changed; in an open undo, `undo replay --skip ADDRESS` continues without a mailbox";

@@ -9,6 +9,7 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
@@ -27,7 +28,7 @@ public final class UndoDirectives {
         return switch (undo.getState()) {
             case UNDO_STATE_REWOUND -> UndoStep.UNDO_STEP_REWIND;
             case UNDO_STATE_REPLAYING, UNDO_STATE_REPLAYED -> UndoStep.UNDO_STEP_REPLAY;
-            case UNDO_STATE_COMMITTING -> UndoStep.UNDO_STEP_COMMIT;
+            case UNDO_STATE_COMMITTING, UNDO_STATE_STAGED -> UndoStep.UNDO_STEP_COMMIT;
             case UNDO_STATE_COMMITTED -> undo.hasVerification() ? UndoStep.UNDO_STEP_VERIFY : UndoStep.UNDO_STEP_COMMIT;
             case UNDO_STATE_ABORTED -> UndoStep.UNDO_STEP_ABORT;
             case UNRECOGNIZED -> throw new IllegalStateException("undo " + undo.getId() + " has an unknown state");
@@ -63,6 +64,14 @@ public final class UndoDirectives {
             directive
                     .setCommitStartedMs(undo.getCommitStartedMs())
                     .setCommitRecoveryEpoch(undo.getCommitRecoveryEpoch());
+        }
+        if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT) {
+            if (undo.hasExtent()) {
+                directive.setExtent(undo.getExtent());
+            }
+            States.findFilter(state, undo.getStageFilterVersion())
+                    .map(Filter::getScript)
+                    .ifPresent(directive::setStageFilter);
         }
         if (undo.getCommitStartedMs() == 0 && !undo.getRewindPoint().hasTimeMs()) {
             repair.getCancelledOperationsList().stream()

@@ -30,6 +30,7 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.StageFilters;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.FolderTest;
@@ -85,7 +86,9 @@ public final class EmailCommands {
     Object deliver(MailboxCommand command) {
         DeliverEmail request = command.getRequest().getDeliver();
         EmailSummary summary = getSummary(command);
-        if (command.getFilterVersion() != shard.getFilterVersion()
+        if (command.getFilterVersion()
+                        != StageFilters.selectVersion(
+                                shard, command.getRequest().getAddress())
                 || command.getScriptPosition() != new ScriptTable(mailbox).getCurrentPosition()) {
             return Retry.FILTER_SUPERSEDED;
         }

@@ -59,6 +59,16 @@ public final class ShardTransaction {
                 filter.getRecoveryEpoch());
     }
 
+    /** Stores a version below the active one, unless the shard has it. */
+    public void addFilter(FilterScript filter) {
+        shard.addFilter(
+                filter.getVersion(),
+                filter.getSource(),
+                filter.getUndo(),
+                filter.getAcceptedMs(),
+                filter.getRecoveryEpoch());
+    }
+
     /**
      * Returns the position of the last verb before a point.
      *

@@ -284,6 +284,7 @@ public final class GapService {
             if (!undosInCommitStep.contains(repair.getUndo())) {
                 status.addUndos(toDirective(repair)
                         .setStep(UndoStep.UNDO_STEP_COMMIT)
+                        .setExtent(repair.getExtent())
                         .addAllSkippedAddresses(repair.getSkippedAddressesList()));
             }
         }
@@ -291,6 +292,8 @@ public final class GapService {
             status.addUndos(toDirective(last.getRepair())
                     .setStep(last.getStep())
                     .setSequence(last.getSequence())
+                    .setExtent(last.getExtent())
+                    .setStageFilter(FilterScript.newBuilder().setVersion(last.getStageFilterVersion()))
                     .setCommitStartedMs(last.getCommitStartedMs())
                     .setCommitRecoveryEpoch(last.getCommitRecoveryEpoch())
                     .addAllSkippedAddresses(last.getSkippedAddressesList()));

@@ -107,7 +107,7 @@ final class EmailIntake {
 
     /** An upload waits for its memory before it takes a thread, so that smaller emails pass it. */
     private CompletableFuture<Command> prepareCommand(MailboxId id, MailboxRequest request, RequestDeadline deadline) {
-        ActiveFilter filter = replica.getActiveFilter();
+        ActiveFilter filter = replica.selectFilter(request.getAddress());
         EmailContent content = getContent(request);
         Supplier<Command> task = () -> {
             try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(id)) {

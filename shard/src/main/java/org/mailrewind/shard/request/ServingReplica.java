@@ -6,7 +6,8 @@ import org.mailrewind.shard.replica.ShardAccess;
 
 /** A replica with the services that requests use. */
 public interface ServingReplica extends ShardAccess {
-    ActiveFilter getActiveFilter();
+    /** Returns the site filter for a delivery to the mailbox {@code address}. */
+    ActiveFilter selectFilter(String address);
 
     Watches getWatches();
 

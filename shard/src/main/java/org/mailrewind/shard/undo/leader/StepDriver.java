@@ -53,7 +53,9 @@ final class StepDriver {
         sequencer = new CutoverSequencer(step, this::onOutcome, this::onFailure);
         dormantCount = listing.dormantCount();
         unloggedCount = listing.dormantCount();
-        totalCount = listing.dormantCount() + listing.ids().size();
+        totalCount = step.state().getFinishedMailboxCount()
+                + listing.dormantCount()
+                + listing.ids().size();
     }
 
     /** Adopts a directive: pauses, resumes, skips mailboxes and retries the failed ones. */

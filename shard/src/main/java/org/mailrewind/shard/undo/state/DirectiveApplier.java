@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.CommitExtent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
@@ -85,7 +86,7 @@ public final class DirectiveApplier {
             UndoDirective directive, UndoState current, ShardTransaction transaction, boolean startsNow) {
         boolean sameUndo = directive.getUndo() == current.getRepair().getUndo();
         boolean sameStep = sameUndo && directive.getStep() == current.getStep();
-        if (current.getStep() == UNDO_STEP_COMMIT && !current.getDone() && !sameStep) {
+        if (CommitStages.isUnfinishedCommit(current) && !sameStep) {
             throw refuse(current.getRepair().getUndo(), "is still committing; finish it with `undo commit`");
         }
         transaction.activateFilter(directive.getActiveFilter());
@@ -93,7 +94,14 @@ public final class DirectiveApplier {
         ResolvedRepair repair = switch (directive.getStep()) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> resolveRepair(directive, current, transaction, startsNow);
             case UNDO_STEP_COMMIT ->
-                sameStep ? current.getRepair() : getReplayedRepair(directive, current, transaction.getReader());
+                sameStep && !CommitStages.isUnfinishedCommit(current)
+                        ? current.getRepair()
+                        : CommitStages.prepareRepair(
+                                sameStep
+                                        ? current.getRepair()
+                                        : getReplayedRepair(directive, current, transaction.getReader()),
+                                directive,
+                                transaction.getReader().getPosition());
             case UNDO_STEP_ABORT -> {
                 checkNotCommitted(directive.getUndo(), transaction.getReader());
                 yield ResolvedRepair.newBuilder().setUndo(directive.getUndo()).build();
@@ -114,10 +122,19 @@ public final class DirectiveApplier {
                 .clearSkippedAddresses()
                 .addAllSkippedAddresses(directive.getSkippedAddressesList());
         boolean repeatsVerification = current.getDone() && directive.getStep() == UndoStep.UNDO_STEP_VERIFY;
+        CommitExtent extent = CommitStages.getNextExtent(directive, current, sameStep);
+        if (!sameStep) {
+            next.clearFinishedExtent().clearFinishedMailboxCount().clearStageFilterVersion();
+        }
         if (!sameStep
                 || !repair.equals(current.getRepair())
+                || !extent.equals(current.getExtent())
                 || repeatsVerification
                 || repeatsReplay(directive, current)) {
+            if (!sameStep || directive.getStep() != UNDO_STEP_COMMIT) {
+                UndoRows.writeResults(transaction, next.getSlot(), StepResults.getDefaultInstance());
+            }
+            CommitStages.beginExtent(directive, extent, next, transaction);
             beginStep(directive, repair, next, transaction);
         }
         UndoRows.writeState(transaction, next.build());
@@ -180,9 +197,6 @@ public final class DirectiveApplier {
             return;
         }
         if (state.getStep() == UNDO_STEP_COMMIT) {
-            long endPosition = reader.getPosition();
-            transaction.pinHistory(
-                    state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
             discardSkippedStages(state, transaction);
             if (state.hasCommitPosition()) {
                 CutoverApplier.addResults(
@@ -191,7 +205,17 @@ public final class DirectiveApplier {
                         Math.toIntExact(finish.getResults().getMailboxCount()),
                         List.of());
             }
+            if (state.getExtent().getKeepsOpen()) {
+                CommitStages.finishStage(state, transaction);
+                return;
+            }
+            long endPosition = reader.getPosition();
+            transaction.pinHistory(
+                    state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
             ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
+            if (state.hasExtent()) {
+                committed.setExtent(state.getExtent());
+            }
             if (state.getCommitStartedMs() != 0) {
                 List<String> lateAddresses = LoggedProgress.read(reader, state).getLateSkipAddressesList();
                 committed
@@ -230,7 +254,6 @@ public final class DirectiveApplier {
                 .setCommitStartedMs(directive.getCommitStartedMs())
                 .setCommitRecoveryEpoch(directive.getCommitRecoveryEpoch())
                 .setDone(step == UNDO_STEP_REWIND || step == UNDO_STEP_ABORT);
-        UndoRows.writeResults(transaction, next.getSlot(), StepResults.getDefaultInstance());
         if (directive.hasNoticeSettings()) {
             transaction.putNoticeSettings(repair.getUndo(), directive.getNoticeSettings());
         }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.model.Address;
@@ -20,8 +21,15 @@ public final class ScopeMailboxes {
 
     /** Returns the ids of the accounts in {@code scope}, including aliases, in key order. */
     public static List<MailboxId> listIds(ShardReader reader, UndoScope scope, BooleanSupplier isCancelled) {
+        return listIds(reader, scope, _ -> true, isCancelled);
+    }
+
+    /** Returns only the ids whose addresses pass {@code isSelected}. */
+    public static List<MailboxId> listIds(
+            ShardReader reader, UndoScope scope, Predicate<String> isSelected, BooleanSupplier isCancelled) {
         if (scope.getAddressesCount() > 0 && scope.getDomainsCount() == 0) {
             return scope.getAddressesList().stream()
+                    .filter(isSelected)
                     .map(address -> MailboxId.of(new Address(address)))
                     .distinct()
                     .filter(id -> reader.findAccount(id) != null)
@@ -35,7 +43,8 @@ public final class ScopeMailboxes {
                 throw new CancellationException("the step has stopped");
             }
             page.stream()
-                    .filter(account -> UndoScopes.contains(scope, account.address()))
+                    .filter(account ->
+                            UndoScopes.contains(scope, account.address()) && isSelected.test(account.address()))
                     .forEach(account -> ids.add(account.id()));
             page = reader.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE);
         }

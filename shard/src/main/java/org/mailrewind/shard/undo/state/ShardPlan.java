@@ -108,6 +108,7 @@ public final class ShardPlan {
             return other.getUndo() < repair.getUndo();
         }
         return !repair.hasCutoverEndPosition()
+                || (other.hasFirstStagePosition() && other.getFirstStagePosition() < repair.getCutoverEndPosition())
                 || (other.hasCutoverEndPosition() && other.getCutoverEndPosition() < repair.getCutoverEndPosition());
     }
 

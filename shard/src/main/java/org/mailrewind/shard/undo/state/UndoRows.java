@@ -85,6 +85,7 @@ public final class UndoRows {
         return listStates(reader, List.of(COMMITTING_STATE_PREFIX, OPEN_STATE_PREFIX));
     }
 
+    /** Returns the states of the unfinished commits, including those between two stages. */
     public static List<UndoState> listCommittingStates(ShardReader reader) {
         return listStates(reader, List.of(COMMITTING_STATE_PREFIX));
     }
@@ -106,10 +107,13 @@ public final class UndoRows {
      * has one overlay, so the commits of overlapping scopes run one after the other.
      */
     public static long findAwaitedUndo(ShardReader reader, UndoDirective directive, UndoState current) {
-        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT || current.getStep() != UndoStep.UNDO_STEP_REPLAY) {
+        boolean awaitsCommit = current.getStep() == UndoStep.UNDO_STEP_REPLAY
+                || (current.getDone() && CommitStages.isUnfinishedCommit(current));
+        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT || !awaitsCommit) {
             return 0;
         }
         return listCommittingStates(reader).stream()
+                .filter(other -> !other.getDone())
                 .map(UndoState::getRepair)
                 .filter(other -> UndoScopes.overlaps(
                         other.getScope(), current.getRepair().getScope()))
@@ -121,7 +125,8 @@ public final class UndoRows {
     private static ByteString getStatePrefix(UndoState state) {
         return switch (state.getStep()) {
             case UNDO_STEP_REWIND, UNDO_STEP_REPLAY -> OPEN_STATE_PREFIX;
-            case UNDO_STEP_COMMIT -> state.getDone() ? ENDED_STATE_PREFIX : COMMITTING_STATE_PREFIX;
+            case UNDO_STEP_COMMIT ->
+                CommitStages.isUnfinishedCommit(state) ? COMMITTING_STATE_PREFIX : ENDED_STATE_PREFIX;
             case UNDO_STEP_VERIFY, UNDO_STEP_ABORT, UNRECOGNIZED ->
                 state.getDone() ? ENDED_STATE_PREFIX : OPEN_STATE_PREFIX;
         };

@@ -9,6 +9,7 @@ import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.CommitStages;
 import org.mailrewind.shard.undo.state.ScopeMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ShardView;
@@ -27,15 +28,17 @@ public record MailboxListing(List<MailboxId> ids, long dormantCount) {
                 ? view.findMailboxIdsWrittenAfter(plan.getStartPosition())
                 : null;
         if (writtenIds == null) {
-            return new MailboxListing(ScopeMailboxes.listIds(view, scope, isCancelled), 0);
+            return new MailboxListing(
+                    ScopeMailboxes.listIds(view, scope, CommitStages.createStepPredicate(state), isCancelled), 0);
         }
-        if (scope.equals(UndoScope.getDefaultInstance())) {
+        if (scope.equals(UndoScope.getDefaultInstance()) && !CommitStages.isRestricted(state)) {
             return new MailboxListing(
                     Arrays.stream(writtenIds).mapToObj(MailboxId::new).toList(),
                     Math.max(0, view.getMailboxCount() - writtenIds.length));
         }
         LongSet written = new LongOpenHashSet(writtenIds);
-        List<MailboxId> inScope = ScopeMailboxes.listIds(view, scope, isCancelled);
+        List<MailboxId> inScope =
+                ScopeMailboxes.listIds(view, scope, CommitStages.createStepPredicate(state), isCancelled);
         List<MailboxId> ids =
                 inScope.stream().filter(id -> written.contains(id.value())).toList();
         return new MailboxListing(ids, inScope.size() - ids.size());
