@@ -65,7 +65,7 @@ def run_stages(cluster: Cluster, scenario: str, is_control: bool) -> None:
     check_inboxes(cluster, OTHERS, [], "after the stage")
 
     cluster.run_command("snapshot", "create", "staged")
-    operation = cluster.run_command("mailbox", "purge", "--folder", "INBOX", "--older-than", "0s", "--mailbox", STAGED[0], "--yes")[1]
+    operation = cluster.run_command("mailbox", "purge", "--folder", "INBOX", "--older-than", "0s", "--mailbox", STAGED[0])[1]
     helpdesk_id = cluster.run_command("undo", "run", "--yes", "--to", "snapshot:staged", "--mailbox", STAGED[0], "--mailbox", OTHERS[0],
                                       "--cancel-operation", operation.get("operation_id") or operation["id"])[1]["id"]
     check_inboxes(cluster, STAGED, ["email1", "email2"], "after the helpdesk's undo")

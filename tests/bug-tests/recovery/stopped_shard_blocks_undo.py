@@ -30,7 +30,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         run_with_script(cluster, "discard;", "filter", "set")
         for address in ADDRESSES:
             cluster.deliver_email(address, "invoice")
-        shards = {address: cluster.run_command("mailbox", "show", address)[1]["shard"] for address in ADDRESSES[:12]}
+        shards = {address: cluster.run_command("mailbox", "show", address)[1]["shard"] for address in ADDRESSES}
         stopped_shards = []
         if not arguments.control:
             cluster.kill_nodes(4, 5)
