@@ -22,3 +22,8 @@ These were compared by reading the code. Only the chosen ones were built.
 
 - Each delivery reads one more row, which is absent unless an undo is staged. That was not measured.
 - The first stage changes the resolved repair, which drops the cached replays. Each stage and the rest replay their mailboxes again.
+
+## What failed
+
+After a forced recovery, the commit of the rest activated no filter. A shard reports its repair as superseded by the next
+version, which for a whole commit is the activated one. After a stage that version does not exist, so the adoption now drops it.

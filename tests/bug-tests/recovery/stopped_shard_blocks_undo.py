@@ -16,7 +16,7 @@ sys.dont_write_bytecode = True
 from cluster_harness import Cluster, SetupError, poll_until, run_main, wait_until
 from undo_recovery_support import list_undo_states, run_with_script
 
-ADDRESSES = [f"user{index}@example.org" for index in range(24)]
+ADDRESSES = [f"user{index}@example.org" for index in range(48)]
 
 
 def has_invoice(cluster: Cluster, address: str) -> bool:

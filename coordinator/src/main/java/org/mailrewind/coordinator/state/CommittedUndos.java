@@ -60,7 +60,7 @@ public final class CommittedUndos {
 
     /** A sample address represents many mailboxes, of which a stage must have reached {@code minPercent}. */
     private boolean hasReached(Undo undo, String address, int minPercent) {
-        boolean isInExtent = undo.hasExtent() && address.startsWith("@")
+        boolean isInExtent = (undo.hasExtent() && address.startsWith("@"))
                 ? undo.getExtent().getStagesList().stream()
                         .anyMatch(stage ->
                                 stage.getPercent() >= minPercent && UndoScopes.contains(stage.getScope(), address))

@@ -161,6 +161,14 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
         for (int index = 0; index < state.getUndosCount(); index++) {
             Undo undo = state.getUndos(index);
             Long version = versionsByUndo.get(undo.getId());
+            // A shard reports the version after its repair's last one as superseding, whether or not that exists.
+            if (undo.getExtent().getKeepsOpen()
+                    && undo.getRepair().getSupersedingFilterVersion()
+                            > States.getActiveFilter(state).getVersion()) {
+                state.setUndos(
+                        index,
+                        undo.toBuilder().setRepair(undo.getRepair().toBuilder().clearSupersedingFilterVersion()));
+            }
             boolean isOfStage = undo.hasExtent()
                     || (version != null
                             && undo.getStageFilterVersion() != 0

@@ -71,13 +71,18 @@ class StagedCommitsTest extends CommandsFixture {
         UndoDirective report = createDirective();
         state = state.toBuilder().clearUndos().build();
 
-        adoptDirectives(report.toBuilder());
+        adoptDirectives(report.toBuilder().setRepair(FILTER_REPAIR.toBuilder().setSupersedingFilterVersion(3)));
         endAllSteps();
 
         assertThat(getStateName()).isEqualTo("staged");
         assertThat(getUndo().getExtent()).isEqualTo(report.getExtent());
         assertThat(getUndo().getActivatedFilterVersion()).isZero();
         assertThat(LostUndos.isLost(state, report)).isFalse();
+
+        Command.Builder rest = createChange(UNDO_ACTION_COMMIT);
+        rest.getChangeUndoBuilder().setRepairRevision(getUndo().getRepairRevision());
+        submit(rest);
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
     }
 
     private static Command.Builder createStage(int percent) {
