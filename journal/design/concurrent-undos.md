@@ -33,3 +33,17 @@ running shard never began.
 
 Only the first step of `undo run` waits for the 5 s timeout. The later steps start with its list of unavailable shards, and
 still include a shard that answers.
+
+## Measurement
+
+One run on a shared, loaded machine: a local cluster, 125 mailboxes of one email each, and 8 one-mailbox undos per row, from the
+API request to `committed`.
+
+| Open undos | Median | Maximum |
+| --- | --- | --- |
+| None (the first includes warm-up) | 0.12 s | 0.44 s |
+| 99 of one mailbox | 0.10 s | 0.12 s |
+| Those, and a replayed cluster-wide one | 0.09 s | 0.11 s |
+
+Not measured: large mailboxes, and a cluster-wide undo that is running. Beside a cluster-wide commit, a small one waits until that
+shard has finished, so the target of 2 s is not met on a large shard.
