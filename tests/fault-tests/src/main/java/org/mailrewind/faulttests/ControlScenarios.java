@@ -124,9 +124,11 @@ final class ControlScenarios {
         String key = UUID.randomUUID().toString();
         String mailbox = createMailboxes().getFirst();
         admin.put("/aliases/alias-" + mailbox, Map.of("mailbox", mailbox));
+        // Two open undos must not give verdicts to the same deliveries.
         admin.post("/undo/rewind", Map.of("to", "1s"));
+        admin.post("/undo/repair", Map.of("filter", JUNK_FILTER));
         List<ApiCall> calls = List.of(
-                new ApiCall("POST", "/undo/run", Map.of("to", "1s")),
+                new ApiCall("POST", "/undo/run", Map.of("to", "1s", "filter", JUNK_FILTER)),
                 new ApiCall("DELETE", "/mailboxes/new-" + mailbox, Map.of()),
                 new ApiCall(
                         "POST",
