@@ -11,10 +11,14 @@ Each patch applies to the commit that it or its entry names.
 - [Bodies in segment files](design/body-segments.md)
 - [Storing and replaying bodies](design/body-storage.md)
 - [Every behaviour change of 0.3.0](design/changes-of-0.3.0.md)
+- [Continuous backup](design/cluster-backup.md)
 - [The cluster's time](design/cluster-time.md)
+- [Replay in proportion to the damage](design/columnar-segments.md)
 - [The remaining cost of the commit](design/commit-cost.md)
+- [The commit phase, for release 0.4.0](design/commit-phase-0.4.0.md)
 - [Comparing the undo of two builds](design/comparing-undo-builds.md)
 - [Testing the modules concurrently](design/concurrent-tests.md)
+- [Several undos at once](design/concurrent-undos.md)
 - [What the console's draft holds](design/console-drafts.md)
 - [The web console](design/console.md)
 - [How the coordinator drives shards and places replicas](design/coordinator-protocol.md)
@@ -33,17 +37,20 @@ Each patch applies to the commit that it or its entry names.
 - [Raising the feature level](design/feature-level.md)
 - [Figures of release 0.1.0](design/figures-0.1.0.md)
 - [The full size and 120 nodes, for release 0.2.0](design/full-size-0.2.0.md)
+- [The full size, for release 0.4.0](design/full-size-0.4.0.md)
 - [Storing guards, and numbering cutovers](design/guards.md)
 - [100,000 idle connections](design/idle-connections.md)
 - [IMAP: changes that a session cannot report yet](design/imap-held-back-changes.md)
 - [IMAP sessions: threads, views and round trips](design/imap-sessions.md)
 - [What an import treats as the same message, folder state and address](design/import-identity.md)
+- [Incident detection](design/incident-detection.md)
 - [Commands on a large mailbox, and the start of a command](design/large-mailbox-commands.md)
 - [Cutting over a very large or very busy mailbox](design/large-mailbox.md)
 - [Numbers reserved for feature level 4](design/level-4-numbers.md)
 - [Duplicates that the undo rules accept](design/listed-duplicates.md)
 - [The local cluster launcher](design/local-cluster.md)
 - [Ending sessions when a password changes](design/login-epoch.md)
+- [Logins after a front-end fails](design/login-proofs.md)
 - [Mail to many recipients](design/many-recipients.md)
 - [Marking a large folder read](design/mark-all-read.md)
 - [Native memory that RocksDB has freed](design/native-memory.md)
@@ -54,29 +61,36 @@ Each patch applies to the commit that it or its entry names.
 - [How much of SOFAJRaft to use](design/raft-adapter.md)
 - [The cost of a replication round](design/raft-round-cost.md)
 - [A realistic incident that can still be verified](design/realistic-benchmark.md)
+- [`rebuild_delay` counts across elections](design/rebuild-delay.md)
 - [The recovery fence](design/recovery-fence.md)
+- [Requests go through another node when a link fails](design/relayed-requests.md)
 - [The cost of replaying a mailbox](design/replay-cost.md)
 - [Header parsing in a replay](design/replay-header-parsing.md)
 - [Reading a window sequentially](design/replay-segments.md)
 - [Comparing replicas](design/replica-comparison.md)
 - [Replica sets](design/replica-sets.md)
 - [Rescanning with rspamd](design/rescan.md)
-- [Rescoring and shared scans: a proposal](design/rescore-proposal.md)
+- [Rescoring and shared scans](design/rescore.md)
 - [Bounding a node's disk and memory](design/resource-bounds.md)
+- [Restore, and cancellable imports](design/restore.md)
 - [Independent review](design/review.md)
 - [Recording the input of the first scan](design/scan-records.md)
 - [Serving cost with default settings](design/serving-default-settings.md)
+- [Serving speed of 0.3.0: measurements and redesign](design/serving-prototypes.md)
 - [Serving speed on four cores](design/serving-speed.md)
 - [Who resolves UIDs, and who finds the leader](design/shard-api.md)
 - [Sieve evaluation](design/sieve-evaluation.md)
 - [Sieve extensions that must replay](design/sieve-extensions.md)
 - [Slow nodes](design/slow-nodes.md)
 - [What SMTP answers when shards fail](design/smtp-replies.md)
+- [Staged commit](design/staged-commit.md)
 - [The rows of a staged cutover](design/staged-cutover-rows.md)
 - [Which retired UIDs a write names](design/stale-ranges.md)
 - [The store's layout](design/store-layout.md)
 - [A notice is stored as records](design/stored-notice.md)
 - [Replay keeps only the divergence](design/streaming-replay.md)
+- [BODYSTRUCTURE, part fetches, downloads and imports](design/structure-cache.md)
+- [A text index for body rules](design/text-index.md)
 - [undo-latency-0.1.0.svg](design/undo-latency-0.1.0.svg)
 - [One leader thread and one pacer](design/undo-pacer.md)
 - [Checking undo against an independent model](design/undo-reference-model.md)
@@ -88,6 +102,7 @@ Each patch applies to the commit that it or its entry names.
 - [Unmerged patches](design/unmerged-work.md)
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
 - [The language of users' scripts, and ManageSieve](design/user-script-language.md)
+- [Writing rows behind (not merged)](design/write-behind.md)
 
 ## Bugs
 
@@ -117,6 +132,8 @@ Each patch applies to the commit that it or its entry names.
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
 - [A rescan drew conclusions from symbols that the first scan had skipped](bugs/backup-5-6-7-rescan-trusts-truncated-scan.md)
 - [An mbox import dropped Dovecot's flags below a stale `X-Mozilla-Status` (backup-8)](bugs/backup-8-stale-thunderbird-field.md)
+- [A jump of the clocks expired the backup](bugs/backup-clock-jump.md)
+- [A store that looked empty lost its history](bugs/backup-unmounted-store.md)
 - [bounds-1: a password change left a COPY of over 500 messages partial](bugs/bounds-1-password-change-interrupts-copy.md)
 - [bounds-2, -3, -5: regressions from the fixes of W16, serve-1 and W17](bugs/bounds-2-3-5-regressions-of-fallbacks.md)
 - [bounds-4: an undo that could not advance refused large mail without a time limit](bugs/bounds-4-stalled-undo-defers-large-mail.md)
@@ -126,6 +143,7 @@ Each patch applies to the commit that it or its entry names.
 - [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
 - [The fault checker required a return beside a remaining copy (campaign-1)](bugs/campaign-1-checker-requires-return-beside-copy.md)
 - [A cancelled `COPY` lost an email whose source another client had deleted](bugs/cancelled-copy-loses-email.md)
+- [Cancelling an upload lost the discarded email that it duplicated](bugs/cancelled-upload-of-discarded-mail.md)
 - [`CertificateExpiring` looked only at the leaf certificate](bugs/certificate-expiry-ignores-chain.md)
 - [The fault checker ignored an expunge of a current UID](bugs/checker-expunge-after-two-cutovers.md)
 - [With a full spool disk, reads of a large email closed the connection (clients-5)](bugs/clients-5-full-spool-closes-reads.md)
@@ -169,6 +187,7 @@ Each patch applies to the commit that it or its entry names.
 - [The import of an empty Maildir skipped UIDs (export-8)](bugs/export-8-empty-maildir-skips-uids.md)
 - [Restoring a newer backup after an older one lowers UIDs (export-9)](bugs/export-9-newer-backup-lowers-uids.md)
 - [Two exports could write to one directory](bugs/export-lock.md)
+- [An export omitted the user's scripts](bugs/export-omitted-scripts.md)
 - [Two fault runs outside CI report violations](bugs/fault-runs-with-violations.md)
 - [An undo that spanned a forced recovery committed a replaced repair, or never ended (faults-1, faults-2, faults-3)](bugs/faults-1-2-3-undo-across-a-recovery.md)
 - [faults-4: a second follow-up notice did not replace the first](bugs/faults-4-follow-up-expires-early.md)
@@ -216,6 +235,7 @@ Each patch applies to the commit that it or its entry names.
 - [A folder was imported as INBOX (import-1, import-2)](bugs/import-1-2-folder-becomes-inbox.md)
 - [A copied Maildir was imported with the copy's date (import-3)](bugs/import-3-copy-resets-dates.md)
 - [Restoring one folder brought back mail that had moved (import-4)](bugs/import-4-folder-restore-misfiles-moved-mail.md)
+- [An import activated a script that Dovecot did not run (sieve-2)](bugs/import-activated-wrong-script.md)
 - [An import lost the subscription of a folder named " "](bugs/import-loses-blank-subscription.md)
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
@@ -290,6 +310,7 @@ Each patch applies to the commit that it or its entry names.
 - [A discarded replica omits purged mail that is older than the retention window (proof-3)](bugs/proof-3-old-purged-mail-is-not-kept.md)
 - [proof-4: conflicting replicas pass for an intact majority](bugs/proof-4-conflicting-majority-is-not-lossy.md)
 - [proof-5: UIDVALIDITY falls when a forced recovery is lost with its survivor](bugs/proof-5-unwitnessed-renewal.md)
+- [Two false alarms of UndoPropertyTest](bugs/property-test-false-alarms.md)
 - [Waiting commands were paced as if they computed (protocols-1, protocols-7)](bugs/protocols-1-7-waits-count-as-processor-time.md)
 - [One-byte TLS records filled the heap, and quotes were dropped (protocols-10, protocols-12)](bugs/protocols-10-12-small-records-and-quoted-dots.md)
 - [protocols-11: a rescan posted the sender that Postfix had rewritten](bugs/protocols-11-rescan-posts-rewritten-sender.md)
@@ -358,6 +379,7 @@ Each patch applies to the commit that it or its entry names.
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
+- [`sieve get` escaped line breaks (sieve-1)](bugs/sieve-get-escaped-line-breaks.md)
 - [snapshot-1, L3, L4 and replication-1: further evidence of a restore](bugs/snapshot-1-L3-L4-further-evidence-of-a-restore.md)
 - [space-1, space-2 and space-3: the retention budget and an operator's purges and deletions](bugs/space-1-2-3-retention-budget-and-operations.md)
 - [spamtest-1: a score of 16 of 20 counted as 100%](bugs/spamtest-1-asterisks-ignore-threshold.md)
@@ -413,24 +435,19 @@ Each patch applies to the commit that it or its entry names.
 - [adaptive-transfer-rate.patch](patches/adaptive-transfer-rate.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
-- [body-signatures.patch](patches/body-signatures.patch)
-- [commit-speed.patch](patches/commit-speed.patch)
-- [concurrent-undos.patch](patches/concurrent-undos.patch)
 - [full-stop-upgrades.patch](patches/full-stop-upgrades.patch)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
 - [ordinary-failures.patch](patches/ordinary-failures.patch)
-- [outbox-follow-up.patch](patches/outbox-follow-up.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
 - [recipient-turns.patch](patches/recipient-turns.patch)
-- [replay-speed.patch](patches/replay-speed.patch)
 - [replication-variants.patch](patches/replication-variants.patch)
-- [rescore.patch](patches/rescore.patch)
 - [reversible-return.patch](patches/reversible-return.patch)
 - [seeded-bugs](patches/seeded-bugs)
-- [serving-benchmark.patch](patches/serving-benchmark.patch)
+- [serving-prototypes.patch](patches/serving-prototypes.patch)
 - [shared-keep-verdict.patch](patches/shared-keep-verdict.patch)
 - [skip-unaffected-mailboxes.patch](patches/skip-unaffected-mailboxes.patch)
 - [store-row-cache.patch](patches/store-row-cache.patch)
 - [time-ordered-blobs.patch](patches/time-ordered-blobs.patch)
 - [undo-speed-after-0.2.0.patch](patches/undo-speed-after-0.2.0.patch)
+- [write-behind.patch](patches/write-behind.patch)

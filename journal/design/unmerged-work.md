@@ -4,14 +4,8 @@ Apply each to its base with `git apply --3way`. None has had an independent test
 
 | Patch | Base | State |
 | --- | --- | --- |
-| `rescore.patch` | a3931e81 | Works, and misses both targets. Not run: `RescanIT`, fault and upgrade tests. The Lua module needs splitting. |
-| `concurrent-undos.patch` | 160d2672 | One script passed; no Java test ran. Rescan commands must set `slot`. No degraded or staged commit. Try a forced recovery with several open undos. |
-| `serving-benchmark.patch` | 20a6c1a8 | Its tests pass; not linted. Baseline: 0.82 cores per node, of which RPC takes 25%, applying 24%, the request pool 21% and the log 14%. |
-| `ordinary-failures.patch` | e411f592 | Work in progress; assume that it is untested. |
-| `body-signatures.patch` | a3931e81 | Work in progress; assume that it is untested. |
-| `replay-speed.patch` | a3931e81 | Work in progress; assume that it is untested. |
-| `commit-speed.patch` | 20a6c1a8 | Work in progress; assume that it is untested. |
-| `outbox-follow-up.patch` | a3931e81 | Work in progress; assume that it is untested. |
+| `ordinary-failures.patch` | 15f56b15 | No demotion, five replicas and leader zones. It also holds three changes that have since been merged. Its fault campaigns fail: on five nodes, seed 22 twice timed out in a scoped `/undo/rewind` for an unknown cause, which may exist without the patch. On three nodes, a reboot beside a dead node needs `cluster resume`. |
+| `write-behind.patch` | Named in its entry | Applying is 20% cheaper, but the total CPU time did not fall. Two campaigns on an overloaded machine missed their time limits. |
 | `full-stop-upgrades.patch` | 074698d1 | See below. |
 
 ## `full-stop-upgrades.patch`

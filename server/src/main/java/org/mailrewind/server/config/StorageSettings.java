@@ -38,7 +38,7 @@ public record StorageSettings(
 
         @Setting(
                 value =
-                        "The size of the Raft log that the node's replicas share. It grows to four times this while a follower is down, or more for large shards.",
+                        "The size of the Raft log that the node's replicas share. It grows to twice this during an undo, and to four times while a follower is down, or more for large shards.",
                 defaultValue = "1GiB")
         ByteSize logSize) {
     private static final long MIN_MEMORY_BYTES = 32L << 20;
