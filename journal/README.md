@@ -15,7 +15,6 @@ Each patch applies to the commit that it or its entry names.
 - [The cluster's time](design/cluster-time.md)
 - [Replay in proportion to the damage](design/columnar-segments.md)
 - [The remaining cost of the commit](design/commit-cost.md)
-- [The commit phase, for release 0.4.0](design/commit-phase-0.4.0.md)
 - [Comparing the undo of two builds](design/comparing-undo-builds.md)
 - [Testing the modules concurrently](design/concurrent-tests.md)
 - [Several undos at once](design/concurrent-undos.md)
@@ -54,6 +53,7 @@ Each patch applies to the commit that it or its entry names.
 - [Mail to many recipients](design/many-recipients.md)
 - [Marking a large folder read](design/mark-all-read.md)
 - [Native memory that RocksDB has freed](design/native-memory.md)
+- [One machine, against release 0.3.0](design/one-machine-0.4.0.md)
 - [Memory budget and admission control](design/overload.md)
 - [Packages without cycles](design/packages.md)
 - [Password hashing and login throttling](design/passwords.md)
@@ -94,6 +94,7 @@ Each patch applies to the commit that it or its entry names.
 - [undo-latency-0.1.0.svg](design/undo-latency-0.1.0.svg)
 - [One leader thread and one pacer](design/undo-pacer.md)
 - [Checking undo against an independent model](design/undo-reference-model.md)
+- [Rehearsing undos, and the other steps on the commit](design/undo-rehearsal.md)
 - [Where the undo rules needed a decision](design/undo-rule-decisions.md)
 - [Java tests whose expected results changed with rules version 4](design/undo-rules-changed-tests.md)
 - [Implementing version 2 of the undo rules](design/undo-rules-version-2.md)
@@ -441,6 +442,7 @@ Each patch applies to the commit that it or its entry names.
 - [ordinary-failures.patch](patches/ordinary-failures.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
 - [recipient-turns.patch](patches/recipient-turns.patch)
+- [rehearsal-follow-up.patch](patches/rehearsal-follow-up.patch)
 - [replication-variants.patch](patches/replication-variants.patch)
 - [reversible-return.patch](patches/reversible-return.patch)
 - [seeded-bugs](patches/seeded-bugs)
