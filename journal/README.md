@@ -442,7 +442,6 @@ Each patch applies to the commit that it or its entry names.
 - [ordinary-failures.patch](patches/ordinary-failures.patch)
 - [pacer-floor.patch](patches/pacer-floor.patch)
 - [recipient-turns.patch](patches/recipient-turns.patch)
-- [rehearsal-follow-up.patch](patches/rehearsal-follow-up.patch)
 - [replication-variants.patch](patches/replication-variants.patch)
 - [reversible-return.patch](patches/reversible-return.patch)
 - [seeded-bugs](patches/seeded-bugs)

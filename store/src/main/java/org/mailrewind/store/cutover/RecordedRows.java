@@ -38,6 +38,11 @@ final class RecordedRows implements Rows {
     }
 
     @Override
+    public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+        return base.getAll(family, keys);
+    }
+
+    @Override
     public Cursor scan(Family family, byte[] from, byte[] to) {
         return base.scan(family, from, to);
     }

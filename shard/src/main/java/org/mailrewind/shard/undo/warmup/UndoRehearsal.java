@@ -28,8 +28,8 @@ public final class UndoRehearsal implements Runnable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Duration CPU_TIME = Duration.ofSeconds(8);
 
-    /** Bounds how long one view stays open. */
-    private static final Duration SLICE_DURATION = Duration.ofMillis(400);
+    /** Bounds the work on one view. */
+    private static final Duration SLICE_CPU_TIME = Duration.ofMillis(400);
 
     private static final Duration MIN_INTERVAL = Duration.ofMinutes(1);
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(30);
@@ -91,7 +91,7 @@ public final class UndoRehearsal implements Runnable {
     }
 
     /** Returns the number of changes in the discarded cutovers. Each filter gets at least one slice. */
-    long runSlices(List<ShardContext> shards, Duration cpuTime) {
+    public long runSlices(List<ShardContext> shards, Duration cpuTime) {
         long endCpuNanos = THREADS.getCurrentThreadCpuTime() + cpuTime.toNanos();
         long changeCount = 0;
         do {
@@ -117,9 +117,10 @@ public final class UndoRehearsal implements Runnable {
     }
 
     private long runSlice(ShardContext shard, String source) {
-        long endNanos = System.nanoTime() + SLICE_DURATION.toNanos();
+        long endNanos = THREADS.getCurrentThreadCpuTime() + SLICE_CPU_TIME.toNanos();
         try (ShardView view = shard.openView()) {
-            return new RehearsedUndo(shard, view, source, () -> isStopped() || System.nanoTime() - endNanos > 0)
+            return new RehearsedUndo(
+                            shard, view, source, () -> isStopped() || THREADS.getCurrentThreadCpuTime() > endNanos)
                     .buildCutovers(ThreadLocalRandom.current().nextDouble())
                     .getChanges();
         }
