@@ -14,4 +14,13 @@ could not list, and later wrote the result over the real run. Pruning then delet
 
 Run ids now start from the time, so that a run begun in an unmounted directory sorts after the real ones. `GroupUploaderTest` has both cases.
 
-**Left open.** An unmounted directory cannot be told from a new one, so the coordinator's leader writes to its own disk meanwhile.
+**Second cause.** An unmounted directory could not be told from a new one, so the coordinator's leader wrote to its own disk, and `backup create` succeeded.
+
+| Option | Result |
+| --- | --- |
+| A replicated "initialized" flag | A store that the operator has replaced would be accepted again. |
+| A store id in the `cluster` object | Two leaders can commit one id and leave the other in the store. |
+| **A marker object named by a random id, which the topology holds** | Chosen. The topology also survives a forced recovery. `backup init` replaces the id. |
+
+Only the marker's write creates the installation's directory, so an unmount during an upload fails it. `ClusterBackupIT` has the case.
+The first store is trusted: nothing can show that it was meant to be a mount.

@@ -443,6 +443,15 @@ paths:
                   end: {type: [string, "null"]}
                   lag_seconds: {type: [number, "null"]}
                   gaps: {type: array, items: {properties: {start: {type: string}, end: {type: string}}}}
+  /api/v1/backup/init:
+    post:
+      summary: Continue the backup in the store that this node has at backup.url
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {properties: {id: {type: string}}}
   /api/v1/backup/verify:
     post:
       summary: Read the whole backup

@@ -22,6 +22,7 @@ import org.mailrewind.backup.restore.ShardCopy;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.Address;
@@ -42,6 +43,7 @@ public final class BackupRoutes {
 
     public void register(Router router) {
         router.addQuery("/backup", this::getStatus);
+        router.addAction("POST", "/backup/init", this::initializeStore);
         router.addAction("POST", "/backup/verify", this::verifyBackup);
         router.addAction("POST", "/backup/restore", this::restoreCluster);
         router.addAction("POST", "/backup/copies", this::createCopy);
@@ -94,6 +96,17 @@ public final class BackupRoutes {
                         .put("end", Names.formatTime(ranges.get(index).startMs()));
             }
             return status;
+        } catch (BackupException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    private JsonNode initializeStore(Request request) throws InterruptedException {
+        backend.checkUpgradeFinished("backup init");
+        try {
+            ClusterBackup backup = getService().selectBackup(null);
+            backend.submit(request, Command.newBuilder().setReplaceBackupStore(backup.createStoreMarker()));
+            return Json.createObject().put("id", backup.id());
         } catch (BackupException e) {
             throw translateFailure(e);
         }

@@ -3,6 +3,7 @@ package org.mailrewind.backup.catalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -67,6 +68,29 @@ public record ClusterBackup(EncryptedStore store, String id) {
     public GroupBackup getGroup(int group) {
         return new GroupBackup(
                 store, id, group == Topologies.COORDINATOR_GROUP ? "coordinator" : ShardAccess.getGroupId(group));
+    }
+
+    /** Marks the store, and returns the marker's id for the topology's {@code backup_store_id}. */
+    public String createStoreMarker() {
+        // This read fails under another key, which would leave a backup that no single key can restore.
+        if (!hasDescriptor()) {
+            store.createRootDirectory(id);
+        }
+        String storeId = UUID.randomUUID().toString();
+        store.putObject(getMarkerName(storeId), new byte[0]);
+        return storeId;
+    }
+
+    /** Throws unless this node sees the marker {@code storeId}, and has its key. */
+    public void checkStoreMarker(String storeId) {
+        if (store.findObject(getMarkerName(storeId)).isEmpty()) {
+            throw new BackupException("backup.url is not the cluster's store, since it lacks " + getMarkerName(storeId)
+                    + "; mount the store on this node, or run `backup init` to start a new one");
+        }
+    }
+
+    private String getMarkerName(String storeId) {
+        return id + "/markers/" + storeId;
     }
 
     public boolean hasDescriptor() {

@@ -19,7 +19,25 @@ public record DirectoryStore(Path root) implements ObjectStore {
     private static final String TEMPORARY_PREFIX = ".unfinished-";
 
     @Override
+    public void createRootDirectory(String name) {
+        try {
+            DurableFiles.createDirectories(root.resolve(name));
+        } catch (IOException e) {
+            throw new BackupException("cannot create " + root.resolve(name) + ": " + e, e);
+        }
+    }
+
+    /** After an unmount in the middle of a task, a write would go to the node's own disk, and a listing would be empty. */
+    private void checkMounted(String name) {
+        Path directory = root.resolve(Path.of(name).getName(0));
+        if (!Files.isDirectory(directory)) {
+            throw new BackupException(directory + " is missing; check that backup.url is mounted");
+        }
+    }
+
+    @Override
     public void putObject(String name, byte[] content) {
+        checkMounted(name);
         Path file = root.resolve(name);
         Path temporary = file.resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID());
         try {
@@ -59,6 +77,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     @Override
     public Stream<String> listObjects(String directory, String startAfter) {
+        checkMounted(directory);
         return listChildren(root.resolve(directory), _ -> true).filter(name -> name.compareTo(startAfter) > 0);
     }
 

@@ -41,6 +41,11 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
+    public void createRootDirectory(String name) {
+        store.createRootDirectory(name);
+    }
+
+    @Override
     public void putObject(String name, byte[] content) {
         byte[] header = new byte[HEADER_BYTES];
         RANDOM.nextBytes(header);

@@ -5,6 +5,9 @@ import java.util.stream.Stream;
 
 /** Objects under names with {@code /} as separator. Thread-safe. The methods block, and throw {@link BackupException}. */
 public interface ObjectStore extends AutoCloseable {
+    /** Must precede the writes and listings below the top-level directory {@code name}. */
+    default void createRootDirectory(String name) {}
+
     /** Creates or replaces an object, atomically and durably. */
     void putObject(String name, byte[] content);
 

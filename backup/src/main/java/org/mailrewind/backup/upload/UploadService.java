@@ -1,6 +1,7 @@
 package org.mailrewind.backup.upload;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.store.EncryptedStore;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
+import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftNode;
@@ -90,14 +93,17 @@ public final class UploadService implements AutoCloseable {
             GroupUploader uploader = uploadersByGroup.computeIfAbsent(
                     number, _ -> new GroupUploader(group, backup.getGroup(number), agent.getClock(), retention));
             startTask(new Task(uploader, logExecutor), () -> {
+                if (topology.getBackupStoreId().isEmpty()) {
+                    if (number == Topologies.COORDINATOR_GROUP) {
+                        registerFirstStore(backup);
+                    } else if (getLag().compareTo(WARNING_LAG) >= 0) {
+                        throw new BackupException("the coordinator's leader has not written to its backup.url");
+                    }
+                    return;
+                }
+                backup.checkStoreMarker(topology.getBackupStoreId());
                 if (number == Topologies.COORDINATOR_GROUP) {
                     updateDescriptor(backup, topology);
-                } else if (!backup.hasDescriptor()) {
-                    if (getLag().compareTo(WARNING_LAG) < 0) {
-                        return;
-                    }
-                    throw new BackupException(
-                            "the coordinator's leader writes elsewhere; all nodes must share backup.url");
                 }
                 uploader.uploadLog();
                 startTask(
@@ -105,6 +111,17 @@ public final class UploadService implements AutoCloseable {
                         () -> uploader.maintainCheckpoints(this::checkDiskSpace));
             });
         });
+    }
+
+    private void registerFirstStore(ClusterBackup backup) throws InterruptedIOException {
+        CoordinatorRequest request = CoordinatorRequest.newBuilder()
+                .setCommand(Command.newBuilder().setRegisterBackupStore(backup.createStoreMarker()))
+                .build();
+        try {
+            agent.getCoordinatorClient().call(request, INTERVAL);
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException(e.toString());
+        }
     }
 
     private void updateDescriptor(ClusterBackup backup, Topology topology) {
@@ -115,7 +132,6 @@ public final class UploadService implements AutoCloseable {
                         .map(node -> node.getDescription().getName())
                         .toList())
                 .build();
-        // Reading it first fails under another key, which would leave a backup that no single key can restore.
         if (!backup.hasDescriptor() || !descriptor.equals(storedDescriptor)) {
             backup.putDescriptor(descriptor);
             storedDescriptor = descriptor;

@@ -16,6 +16,7 @@ final class EncryptedStoreTest {
     void everyChangeToAnObjectIsDetected(@TempDir Path directory) {
         DirectoryStore files = new DirectoryStore(directory);
         EncryptedStore store = new EncryptedStore(files, "key");
+        store.createRootDirectory("a");
         store.putObject("a/b", CONTENT);
         byte[] object = files.findObject("a/b").orElseThrow();
 

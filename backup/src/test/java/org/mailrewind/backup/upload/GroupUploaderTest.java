@@ -1,6 +1,7 @@
 package org.mailrewind.backup.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -84,6 +85,16 @@ final class GroupUploaderTest {
     }
 
     @Test
+    void unmountAfterTheMarkerCheckWritesNothing() throws IOException {
+        Files.move(store, directory.resolve("mounted"));
+        lastIndex++;
+
+        assertThatThrownBy(uploader::uploadLog).hasMessageContaining("mounted");
+        assertThatThrownBy(createUploader()::uploadLog).hasMessageContaining("mounted");
+        assertThat(store).doesNotExist();
+    }
+
+    @Test
     void clockJumpExpiresNothingEvenWithANewLeader() throws IOException {
         for (int jump = 0; jump < 2; jump++) {
             nowMs += Duration.ofDays(40).toMillis();
@@ -133,6 +144,7 @@ final class GroupUploaderTest {
 
     /** Returns false after a failure that {@link UploadService} would retry. */
     private boolean uploadLog() throws IOException {
+        backup.store().createRootDirectory(backup.id());
         backup.putDescriptor(ClusterDescriptor.getDefaultInstance());
         try {
             uploader.uploadLog();

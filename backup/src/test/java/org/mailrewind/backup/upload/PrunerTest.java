@@ -27,6 +27,7 @@ final class PrunerTest {
     @BeforeEach
     void storeRuns(@TempDir Path directory) {
         backup = new GroupBackup(new EncryptedStore(new DirectoryStore(directory), "key"), "cluster", "shard-0");
+        backup.store().createRootDirectory("cluster");
         earlier = storeRun(40, 10, 20);
         current = storeRun(100, 60, 75, 90);
     }

@@ -43,6 +43,16 @@ final class BackupCommands extends BaseCommand {
                 + formatSection("Gaps", status.path("gaps"), "start", "end");
     }
 
+    @Command(
+            name = "init",
+            description =
+                    "Continue the backup in a new or emptied store at backup.url. The first store does not need this.")
+    void initializeStore() throws IOException, InterruptedException {
+        printResult(
+                getClient().post(Resource.of("backup", "init"), Json.createObject()),
+                "The backup now goes to this store; `backup create` waits for its first upload.");
+    }
+
     @Command(name = "create", description = "Wait until everything that has been acknowledged so far is in the backup.")
     void waitForBackup(
             @Option(

@@ -55,6 +55,7 @@ final class AuditEntries {
                                 + command.getAddNode().getRpcAddress());
             case DRAIN_NODE -> createEntry("cluster drain-node", command.getDrainNode());
             case REMOVE_NODE -> createEntry("cluster remove-node", command.getRemoveNode());
+            case REPLACE_BACKUP_STORE -> createEntry("backup init", command.getReplaceBackupStore());
             case RECORD_ACTION ->
                 createEntry(
                                 command.getRecordAction().getAction(),
@@ -69,6 +70,7 @@ final class AuditEntries {
                     OPERATION_FINISHED,
                     STEP_ENDED,
                     DESCRIBE_NODE,
+                    REGISTER_BACKUP_STORE,
                     UPDATE_PLACEMENT,
                     RAISE_FEATURE_LEVEL,
                     KIND_NOT_SET -> Optional.empty();

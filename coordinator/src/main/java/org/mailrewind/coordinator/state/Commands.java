@@ -218,6 +218,7 @@ public final class Commands {
             case ADD_NODE -> nodes.add(command.getAddNode());
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());
+            case REPLACE_BACKUP_STORE -> nodes.replaceBackupStore(command.getReplaceBackupStore());
             case RECORD_ACTION -> {}
             case REFUSE -> throw new RefusedException(command.getRefuse());
             case WITHDRAW_ACTION -> AuditEntries.withdraw(state, command.getWithdrawAction());
@@ -247,6 +248,7 @@ public final class Commands {
             case OPERATION_FINISHED -> catalog.completeOperation(command.getOperationFinished());
             case STEP_ENDED -> undos.endStep(command.getStepEnded());
             case DESCRIBE_NODE -> nodes.describe(command.getDescribeNode());
+            case REGISTER_BACKUP_STORE -> nodes.registerBackupStore(command.getRegisterBackupStore());
             case UPDATE_PLACEMENT -> nodes.updatePlacement(command.getUpdatePlacement());
             case RAISE_FEATURE_LEVEL -> {
                 boolean hadPresentRules = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4);

@@ -109,6 +109,16 @@ final class NodeCommands {
         }
     }
 
+    void registerBackupStore(String storeId) {
+        if (topology.getBackupStoreId().isEmpty()) {
+            replaceBackupStore(storeId);
+        }
+    }
+
+    void replaceBackupStore(String storeId) {
+        publish(topology.toBuilder().setBackupStoreId(storeId));
+    }
+
     private Node getNode(String name) {
         return Topologies.findByName(topology, name)
                 .orElseThrow(() -> Refusals.createInvalidArgument(

@@ -177,6 +177,45 @@ class ClusterBackupIT {
         }
     }
 
+    @Test
+    void emptyOrReplacedDirectoryIsNotTakenForTheStore() throws Exception {
+        Path store = directory.resolve("store");
+        String settings = createSettings("backup.url=" + store.toUri(), "key");
+        try (TestCluster cluster =
+                startCluster(settings, "--storage-nodes", "1", "--shards", "2", "--frontends", "1")) {
+            String user = cluster.createMailbox();
+            String start = cluster.run("backup", "create").get("start").asText();
+
+            Path firstStore = Files.move(store, directory.resolve("first-store"));
+            cluster.deliver(user, "while unmounted");
+            checkStoreIsRefused(cluster);
+            cluster.restart();
+            checkStoreIsRefused(cluster);
+            assertThat(store).doesNotExist();
+
+            Files.move(firstStore, store);
+            assertThat(cluster.run("backup", "create").get("start").asText()).isEqualTo(start);
+
+            Files.move(store, firstStore);
+            cluster.run("backup", "init");
+            cluster.run("backup", "create");
+            assertThat(cluster.run("backup", "verify").get("problems")).isEmpty();
+            Path maildir = directory.resolve("maildir");
+            cluster.run("backup", "restore", "--mailbox", user, "--maildir", maildir.toString());
+            assertThat(listFiles(maildir.resolve("cur"))).hasSize(1);
+
+            Files.move(store, directory.resolve("second-store"));
+            Files.move(firstStore, store);
+            checkStoreIsRefused(cluster);
+        }
+    }
+
+    private static void checkStoreIsRefused(TestCluster cluster) throws IOException {
+        assertThat(cluster.execute("backup", "create", "--max-wait", "20s").exitStatus())
+                .isEqualTo(1);
+        assertThat(cluster.execute("cluster", "status").stdout()).contains("backup.url is not the cluster's store");
+    }
+
     private void checkMissingLogIsRefused(TestCluster target, Path store) throws IOException {
         Path batch = listFiles(store).stream()
                 .filter(file -> file.toString().matches(".*/shard-./log/.*"))
