@@ -15,7 +15,7 @@ import org.mailrewind.store.notice.EmailDescriptions;
 public final class NoticeRecords {
     private NoticeRecords() {}
 
-    /** A reclaimed or revoked email gets an empty description. {@code onDescription} can account for memory. */
+    /** A reclaimed or withheld email gets an empty description. {@code onDescription} can account for memory. */
     public static NoticePage read(
             StoredMailbox mailbox,
             List<ChangeRecord> changes,
@@ -29,7 +29,8 @@ public final class NoticeRecords {
                     .setEmailIdSalt(mailbox.getShard().getEmailIdSalt(change.getEmailId()));
             EmailId id = new EmailId(change.getEmailId());
             StoredEmail email = emails.find(id);
-            if (email != null && !change.getRevoked()) {
+            record.setIsWithheld(mailbox.isImportCancellable(id));
+            if (email != null && !record.getIsWithheld()) {
                 record.setEmail(
                         EmailDescriptions.describe(HeaderBlock.of(emails.readHeader(id)), email.internalDateMs()));
                 onDescription.accept(record.getEmail());

@@ -2,6 +2,7 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
+import org.mailrewind.model.proto.HistoryRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,15 @@ public sealed class StoredMailbox permits MailboxWriter {
 
     public EmailTable getEmails() {
         return emails;
+    }
+
+    /**
+     * Returns whether an import created the email within the retained history. It may be another user's, and a notice that described it
+     * would outlast the import's cancellation.
+     */
+    public boolean isImportCancellable(EmailId id) {
+        HistoryRecord creation = id.value() > getShard().getHorizonPosition() ? history.findOutline(id.value()) : null;
+        return creation != null && creation.getVerb().hasAppend() && creation.getOperationId() != 0;
     }
 
     public HistoryTable getHistory() {

@@ -127,12 +127,6 @@ public final class Families {
         return family == null ? null : family.computeResult(context);
     }
 
-    /** Returns whether rule 13 revokes the email. */
-    public boolean isRevoked(EmailId id) {
-        FamilyReplay family = table.findFamily(id.value());
-        return family != null && family.isRevoked(id);
-    }
-
     public @Nullable DeliveredMessage findDeliveredMessage(MessageId id) {
         FamilyReplay family = table.findFamily(id.getPosition());
         return family != null && id.getOrdinal() == 0 && family.firstEmailId == id.getPosition()

@@ -110,10 +110,6 @@ final class FamilyReplay {
         }
     }
 
-    boolean isRevoked(EmailId id) {
-        return timeline.isRevoked(id);
-    }
-
     FamilyResult computeResult(ReplayContext context) {
         if (!isAffected) {
             return new FamilyResult(live, live, null, Set.of(), false);

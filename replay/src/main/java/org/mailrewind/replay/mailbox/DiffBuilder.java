@@ -148,7 +148,6 @@ final class DiffBuilder {
                 .setCompensation(isSeen);
         if (before != null) {
             change.setEmailId(before.emailId().value()).setBefore(createImage(before, isSeen));
-            change.setRevoked(after == null && families.isRevoked(before.emailId()));
         }
         if (after != null) {
             change.setEmailId(after.emailId().value()).setAfter(createImage(after, isSeen));

@@ -46,13 +46,12 @@ final class CutoverNoticeRows {
     void putChangePage(int pageIndex, List<ChangeRecord> changes, CutoverSource source, ShardReader shard) {
         NoticePage.Builder page = NoticePage.newBuilder();
         for (ChangeRecord change : changes) {
+            EmailDescription email = source.describeEmail(new EmailId(change.getEmailId()));
             NoticeChange described = NoticeChange.newBuilder()
                     .setChange(change)
                     .setEmailIdSalt(shard.getEmailIdSalt(change.getEmailId()))
-                    .setEmail(
-                            change.getRevoked()
-                                    ? EmailDescription.getDefaultInstance()
-                                    : source.describeEmail(new EmailId(change.getEmailId())))
+                    .setEmail(email == null ? EmailDescription.getDefaultInstance() : email)
+                    .setIsWithheld(email == null)
                     .build();
             summary.addChange(described);
             page.addChanges(described);

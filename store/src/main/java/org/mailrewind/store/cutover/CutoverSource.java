@@ -31,5 +31,7 @@ public interface CutoverSource {
     @Nullable
     DeliveredMessage findDeliveredMessage(long messageId);
 
+    /** Returns null if the notice must withhold the description. */
+    @Nullable
     EmailDescription describeEmail(EmailId emailId);
 }

@@ -37,7 +37,7 @@ public final class NoticeSummary {
     public void addChange(NoticeChange change) {
         changeCounts[change.getChange().getKindValue()]++;
         List<NoticeChange> group = selectGroup(change.getChange());
-        if (group.size() < MAX_LISTED_RECORD_COUNT && !change.getChange().getRevoked()) {
+        if (group.size() < MAX_LISTED_RECORD_COUNT && !change.getIsWithheld()) {
             group.add(change);
         }
     }

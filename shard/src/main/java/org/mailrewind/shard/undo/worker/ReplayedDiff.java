@@ -46,10 +46,13 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     }
 
     @Override
-    public EmailDescription describeEmail(EmailId emailId) {
+    public @Nullable EmailDescription describeEmail(EmailId emailId) {
         EmailDescription description = replayer.findDescription(emailId);
         if (description != null) {
             return description;
+        }
+        if (mailbox.isImportCancellable(emailId)) {
+            return null;
         }
         EmailTable emails = mailbox.getEmails();
         return EmailDescriptions.describe(

@@ -167,6 +167,32 @@ class RestoreIT extends UserFixture {
     }
 
     @Test
+    void earlierNoticesDoNotDescribeACancelledImport() throws Exception {
+        Path maildir = CLUSTER.getDirectory().resolve("wrong-before-undo");
+        Files.writeString(
+                Files.createDirectories(maildir.resolve("cur")).resolve("1"), Emails.build("bob@example.com", "secret"));
+        JsonNode result = CLUSTER.run("mailbox", "import", address, "--maildir", maildir.toString());
+        deliverEmails("own");
+        String point = CLUSTER.createSnapshot();
+        deleteAll("INBOX");
+        String firstUndoId = operator.runUndo(
+                        Map.of("to", point, "mailboxes", List.of(address), "cancel_clients", List.of("127.0.0.1")))
+                .get("id")
+                .asText();
+
+        operator.runUndo(Map.of(
+                "to",
+                result.get("rewind_point").asText(),
+                "cancel_operations",
+                List.of(result.get("operation_id").asText())));
+
+        assertThat(user.describeMessages()).containsExactly("INBOX own");
+        assertThat(user.readNotices(firstUndoId).getFirst().toString())
+                .contains("Messages restored: 2", "\"own\"")
+                .doesNotContain("secret");
+    }
+
+    @Test
     void importIdIsValidForOneMailbox() throws Exception {
         String id = CLUSTER.createAdminClient()
                 .post(Resource.of("mailboxes", address, "imports"), Json.createObject())
