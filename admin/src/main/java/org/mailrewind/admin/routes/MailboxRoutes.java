@@ -71,8 +71,16 @@ public record MailboxRoutes(Backend backend) {
                 .value();
     }
 
+    /** The router has checked the address's own domain. Responses and errors also name an alias's mailbox. */
     static String getAddress(Backend backend, Request request) {
-        return resolveAddress(backend, request.getPathParameter("address"));
+        String address = resolveAddress(backend, request.getPathParameter("address"));
+        request.token()
+                .filter(token -> !token.domains().isEmpty())
+                .ifPresent(token -> findAccount(backend, address)
+                        .map(Account::getAliasOf)
+                        .filter(mailbox -> !mailbox.isEmpty())
+                        .ifPresent(token::checkAddress));
+        return address;
     }
 
     /** Returns a mailbox, deleted or not, or an alias. */

@@ -3,6 +3,7 @@ package org.mailrewind.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,29 @@ class HelpdeskIT {
         for (String recipient : List.of(FOREIGN_ADDRESS, "nobody@example.net", "forward@example.com")) {
             assertThatThrownBy(() -> helpdesk.get(Resource.of("trace").with("recipient", recipient)))
                     .hasMessageContaining("limited to the mailboxes of example.com");
+        }
+    }
+
+    @Test
+    void aliasDoesNotRevealAMailboxOfAnotherDomain() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        CLUSTER.run("alias", "add", "internal@example.com", address);
+        CLUSTER.run("alias", "add", "external@example.com", FOREIGN_ADDRESS);
+
+        assertThat(helpdesk.get(Resource.of("mailboxes", "internal@example.com"))
+                        .get("alias_of")
+                        .asText())
+                .isEqualTo(address);
+        Resource restores = Resource.of("mailboxes", "external@example.com", "restores");
+        for (ThrowingCallable request : List.<ThrowingCallable>of(
+                () -> helpdesk.get(Resource.of("mailboxes", "external@example.com")),
+                () -> helpdesk.get(Resource.of("mailboxes", "external@example.com", "history")),
+                () -> helpdesk.get(Resource.of("mailboxes", "external@example.com", "deleted")),
+                () -> helpdesk.post(restores, Json.createObject()),
+                () -> helpdesk.post(restores, Json.createObject().put("dry_run", true)))) {
+            assertThatThrownBy(request)
+                    .hasMessageContaining("limited to the mailboxes of example.com")
+                    .hasMessageNotContaining("example.net");
         }
     }
 
