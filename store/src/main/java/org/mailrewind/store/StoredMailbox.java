@@ -2,7 +2,6 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
-import org.mailrewind.model.proto.HistoryRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.kv.Rows;
 
 /** Reads one mailbox, deleted or not, in a view or a transaction. One thread uses an instance. */

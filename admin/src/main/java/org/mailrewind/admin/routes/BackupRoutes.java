@@ -24,6 +24,7 @@ import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Origin;
+import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.Address;
 
@@ -68,7 +69,8 @@ public final class BackupRoutes {
             boolean isOwn = backup.id().equals(agent.getTopology().getInstallationId());
             List<TimeRange> ranges = isOwn && (backup.id().isEmpty() || !backup.hasDescriptor())
                     ? List.of()
-                    : backup.listRestorableRanges();
+                    : backup.listRestorableRanges(
+                            () -> isOwn ? backend.getTimeMs() + Commands.MAX_CLOCK_SKEW_MS : Long.MAX_VALUE);
             long nowMs = backend.getTimeMs();
             ObjectNode status = Json.createObject()
                     .put("id", backup.id())

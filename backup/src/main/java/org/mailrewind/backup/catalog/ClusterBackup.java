@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -128,29 +129,43 @@ public record ClusterBackup(EncryptedStore store, String id) {
 
     /** Returns the instants that every group can restore. */
     public List<TimeRange> listRestorableRanges() {
+        return listRestorableRanges(() -> Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns nothing while a group's range ends after {@code maxTimeMs}. After a step back of the clocks, such a range includes the present,
+     * but lacks the latest mail.
+     */
+    public List<TimeRange> listRestorableRanges(LongSupplier maxTimeMs) {
         return listGroups().stream()
-                .gather(Gatherers.mapConcurrent(
-                        READ_CONCURRENCY,
-                        group -> TimeRange.mergeRanges(getGroup(group).listRuns().stream()
-                                .flatMap(run -> TimeRange.findRestorable(run).stream()))))
+                .gather(Gatherers.mapConcurrent(READ_CONCURRENCY, group -> listGroupRanges(group, maxTimeMs)))
                 .reduce(TimeRange::intersectRanges)
                 .orElseThrow();
+    }
+
+    /** The latest run decides the end, even if the clocks were further ahead in an earlier one. */
+    private List<TimeRange> listGroupRanges(int group, LongSupplier maxTimeMs) {
+        List<TimeRange> ranges = getGroup(group).listRuns().stream()
+                .flatMap(run -> TimeRange.findRestorable(run).stream())
+                .toList();
+        return ranges.isEmpty() || ranges.getLast().endMs() > maxTimeMs.getAsLong()
+                ? List.of()
+                : TimeRange.intersectRanges(
+                        ranges,
+                        List.of(new TimeRange(Long.MIN_VALUE, ranges.getLast().endMs())));
     }
 
     /** Selects the run and the checkpoint that restore {@code group} at {@code timeMs}, or else as late as possible. */
     public GroupSource selectSource(int group, OptionalLong timeMs) {
         GroupBackup backup = getGroup(group);
         List<Run> runs = backup.listRuns();
-        Run run = runs.reversed().stream()
-                .filter(candidate -> TimeRange.findRestorable(candidate)
-                        .filter(range -> timeMs.isEmpty() || range.contains(timeMs.getAsLong()))
-                        .isPresent())
-                .findFirst()
-                .orElseThrow(() -> new BackupException(
-                        timeMs.isEmpty()
-                                ? "the backup " + id + " is incomplete: it has no checkpoint of " + backup.groupId()
-                                : "the backup of " + backup.groupId() + " does not cover "
-                                        + Instant.ofEpochMilli(timeMs.getAsLong()) + "; see `backup status`"));
+        Run run = timeMs.isPresent()
+                ? selectRun(backup, runs, timeMs.getAsLong())
+                : runs.reversed().stream()
+                        .filter(candidate -> TimeRange.findRestorable(candidate).isPresent())
+                        .findFirst()
+                        .orElseThrow(() -> new BackupException(
+                                "the backup " + id + " is incomplete: it has no checkpoint of " + backup.groupId()));
         if (timeMs.isEmpty()) {
             backup.checkNoRunMissing(run.getId());
         }
@@ -164,5 +179,32 @@ public record ClusterBackup(EncryptedStore store, String id) {
                 .setNewTerm(Epochs.createFirstTerm(
                         runs.stream().mapToLong(Run::getTerm).max().orElseThrow()))
                 .build();
+    }
+
+    /** Runs overlap only after a step back of the clocks. Then the one counts in which they showed {@code timeMs}. */
+    private static Run selectRun(GroupBackup backup, List<Run> runs, long timeMs) {
+        List<Run> covering = runs.stream()
+                .filter(run -> TimeRange.findRestorable(run)
+                        .filter(range -> range.contains(timeMs))
+                        .isPresent())
+                .toList();
+        if (covering.isEmpty()) {
+            throw new BackupException("the backup of " + backup.groupId() + " does not cover "
+                    + Instant.ofEpochMilli(timeMs) + "; see `backup status`");
+        }
+        List<Run> unpaused = covering.stream()
+                .filter(run -> run.getPausesList().stream()
+                        .noneMatch(pause -> pause.getStartMs() < timeMs && timeMs < pause.getEndMs()))
+                .toList();
+        if (unpaused.size() == 1) {
+            return unpaused.getFirst();
+        }
+        if (runs.subList(0, runs.indexOf(covering.getLast())).stream()
+                .anyMatch(earlier -> earlier.getCompleteMs() >= timeMs)) {
+            throw new BackupException(
+                    Instant.ofEpochMilli(timeMs)
+                            + " is ambiguous, because the cluster's clock was set back across it; select an earlier or later instant");
+        }
+        return covering.getLast();
     }
 }

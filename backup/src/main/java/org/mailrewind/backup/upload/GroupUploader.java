@@ -4,6 +4,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -13,6 +15,7 @@ import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.LogBatch;
 import org.mailrewind.backup.proto.Manifest;
+import org.mailrewind.backup.proto.Pause;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.raft.CommittedData;
@@ -33,6 +36,9 @@ final class GroupUploader {
 
     /** Two leaders' times differ by less, so a larger step back is the correction of a wrong clock. */
     private static final long MAX_CLOCK_STEP_MS = 5_000;
+
+    private static final long MIN_PAUSE_MS = 30_000;
+    private static final int MAX_PAUSE_COUNT = 100;
 
     private final RaftGroup<?, ?> group;
     private final CommittedData data;
@@ -58,7 +64,7 @@ final class GroupUploader {
         this.clock = clock;
         this.retention = retention;
         term = group.getTerm();
-        retentionClock = new RetentionClock(clock);
+        retentionClock = new RetentionClock(clock.millis());
         restorableEndMs = clock.millis();
     }
 
@@ -74,20 +80,19 @@ final class GroupUploader {
     /** Uploads the entries that are committed now. */
     void uploadLog() throws IOException {
         Run current = run != null ? run : resumeRun();
-        long completeMs = readTimeMs();
+        long completeMs = clock.millis();
         confirmLeadership();
         long committedIndex = group.getStatus().committedIndex();
-        long committedMs = readTimeMs();
+        long committedMs = clock.millis();
         if (current == null || current.getLastIndex() + 1 < data.getFirstIndex() || endsInFuture(current)) {
             current = startRun();
-            shortenFutureRuns();
         }
         for (long index = current.getLastIndex() + 1; index <= committedIndex; ) {
             List<WalEntry> entries = data.readEntries(index, committedIndex, MAX_BATCH_BYTES);
             if (entries.isEmpty()) {
                 return;
             }
-            LogBatch batch = createBatch(entries, committedMs);
+            LogBatch batch = createBatch(entries, Math.max(committedMs, current.getCompleteMs()));
             checkLeading();
             backup.putLogBatch(current, batch);
             index = batch.getLastIndex() + 1;
@@ -98,7 +103,19 @@ final class GroupUploader {
                         .build();
             }
         }
-        updateRun(current, builder -> builder.setCompleteMs(Math.max(builder.getCompleteMs(), completeMs)));
+        updateRun(current, builder -> extendRun(builder, completeMs));
+    }
+
+    private static Run.Builder extendRun(Run.Builder run, long completeMs) {
+        if (run.getCompleteMs() != 0 && completeMs - run.getCompleteMs() >= MIN_PAUSE_MS) {
+            run.addPausesBuilder().setStartMs(run.getCompleteMs()).setEndMs(completeMs);
+        }
+        if (run.getPausesCount() > MAX_PAUSE_COUNT) {
+            Pause shortest = Collections.min(
+                    run.getPausesList(), Comparator.comparingLong(pause -> pause.getEndMs() - pause.getStartMs()));
+            run.removePauses(run.getPausesList().indexOf(shortest));
+        }
+        return run.setCompleteMs(Math.max(run.getCompleteMs(), completeMs));
     }
 
     /** A forced recovery or a resume may have replaced entries of an earlier run. */
@@ -120,22 +137,15 @@ final class GroupUploader {
                 .ifPresent(range -> restorableEndMs = range.endMs());
     }
 
-    /** If the clocks jump back, this time stays, so that nothing new looks expired. */
-    private long readTimeMs() {
-        return Math.max(clock.millis(), retentionClock.readTimeMs());
-    }
-
     /** Such a run cannot continue: a restore to any later instant would stop at its first entry with a future time. */
     private boolean endsInFuture(Run candidate) {
-        return candidate.getCompleteMs() > readTimeMs() + MAX_CLOCK_STEP_MS;
+        return getLatestTimeMs(candidate) > clock.millis() + MAX_CLOCK_STEP_MS;
     }
 
-    private void shortenFutureRuns() {
-        long endMs = readTimeMs();
-        backup.listRuns().stream()
-                .filter(this::endsInFuture)
-                .forEach(earlier ->
-                        backup.putRun(earlier.toBuilder().setCompleteMs(endMs).build()));
+    private static long getLatestTimeMs(Run run) {
+        return run.getCheckpointsList().stream()
+                .mapToLong(CheckpointSummary::getTimeMs)
+                .reduce(run.getCompleteMs(), Math::max);
     }
 
     private Run startRun() throws IOException {
@@ -146,7 +156,7 @@ final class GroupUploader {
         try (CheckpointLinks links =
                 latest.isPresent() ? latest.get() : data.linkLatestCheckpoint().orElseThrow()) {
             Run started = Run.newBuilder()
-                    .setId(backup.createRunId(readTimeMs()))
+                    .setId(backup.createRunId(clock.millis()))
                     .setLastIndex(links.getIndex())
                     .build();
             return storeRun(started.toBuilder());
@@ -219,7 +229,7 @@ final class GroupUploader {
         }
         CheckpointSummary last = current.getCheckpointsList().getLast();
         return current.getLogBytes() - last.getLogBytes() > Math.max(MIN_LOG_BYTES_PER_CHECKPOINT, last.getSizeBytes())
-                || (readTimeMs() - last.getTimeMs() > getCheckpointIntervalMs()
+                || (retentionClock.readTimeMs() - last.getRetentionClockMs() > getCheckpointIntervalMs()
                         && current.getLastIndex() > last.getIndex());
     }
 
@@ -234,7 +244,8 @@ final class GroupUploader {
         try (CheckpointLinks links = data.linkLatestCheckpoint().orElseThrow()) {
             CheckpointSummary.Builder summary = CheckpointSummary.newBuilder()
                     .setIndex(links.getIndex())
-                    .setTimeMs(readTimeMs())
+                    .setTimeMs(Math.max(clock.millis(), getLatestTimeMs(requireRun(current)) + 1))
+                    .setRetentionClockMs(retentionClock.readTimeMs())
                     .setLogBytes(current.getLogBytes());
             // The run's log may begin after an older checkpoint of this replica, if another one began the run.
             long startIndex = current.getCheckpointsCount() > 0

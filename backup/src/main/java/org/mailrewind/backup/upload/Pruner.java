@@ -18,11 +18,12 @@ import org.mailrewind.backup.proto.Run;
 record Pruner(GroupBackup backup, Runnable confirmLeadership) {
     private static final int DELETION_BATCH_SIZE = 16;
 
-    /** Keeps the newest checkpoint at or before {@code cutoffMs}, and all later ones. */
+    /** Keeps the newest checkpoint at or before {@code cutoffMs} of the {@link RetentionClock}, and all later ones. */
     static Run dropExpiredCheckpoints(Run run, long cutoffMs) {
         Run.Builder result = run.toBuilder();
         while (result.getCheckpointsCount() > 1
-                && result.getCheckpoints(1).getTimeMs() <= Math.min(cutoffMs, run.getCompleteMs())) {
+                && result.getCheckpoints(1).getRetentionClockMs() <= cutoffMs
+                && result.getCheckpoints(1).getTimeMs() <= run.getCompleteMs()) {
             result.removeCheckpoints(0);
         }
         return result.build();
@@ -68,9 +69,7 @@ record Pruner(GroupBackup backup, Runnable confirmLeadership) {
     }
 
     private Run expireRun(Run run, long cutoffMs) {
-        Run kept = TimeRange.findRestorable(run)
-                        .filter(range -> range.endMs() >= cutoffMs)
-                        .isPresent()
+        Run kept = TimeRange.findRestorable(run).isPresent() && run.getRetentionClockMs() >= cutoffMs
                 ? dropExpiredCheckpoints(run, cutoffMs)
                 : run.toBuilder().clearCheckpoints().build();
         if (!kept.equals(run)) {

@@ -19,6 +19,8 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.backup.catalog.ClusterBackup;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.catalog.Verification;
@@ -117,6 +119,44 @@ final class GroupUploaderTest {
         assertCompleteAndIntact();
         assertThat(selectSource(nowMs).getCheckpoint().getIndex()).isGreaterThanOrEqualTo(lastFutureIndex);
         assertThat(selectSource(earlyInstantMs).getCheckpoint().getTimeMs()).isLessThanOrEqualTo(earlyInstantMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PT1H", "P400D"})
+    void clockThatIsBehindKeepsTheEarlierInstants(Duration error) throws IOException {
+        long earlyIndex = selectSource(earlyInstantMs).getRun().getLastIndex();
+        nowMs -= error.toMillis();
+        assertThat(backup.listRestorableRanges(() -> nowMs)).isEmpty();
+        runCycles(3);
+        assertCompleteAndIntact();
+        assertThat(selectSource(nowMs).getRun().getLastIndex()).isEqualTo(lastIndex);
+
+        nowMs += error.toMillis();
+        uploader = createUploader();
+        runCycles(3);
+
+        assertCompleteAndIntact();
+        assertThat(selectSource(earlyInstantMs).getRun().getLastIndex()).isEqualTo(earlyIndex);
+        assertThatThrownBy(() -> selectSource(earlyInstantMs - 60_000)).hasMessageContaining("ambiguous");
+    }
+
+    @Test
+    void instantThatOccurredTwiceIsRefused() throws IOException {
+        nowMs = earlyInstantMs - 20_000;
+        runCycles(6);
+
+        assertThatThrownBy(() -> selectSource(earlyInstantMs)).hasMessageContaining("ambiguous");
+        assertThat(selectSource(nowMs).getRun().getLastIndex()).isEqualTo(lastIndex);
+    }
+
+    @Test
+    void instantsOfOutagesStayRestorable() throws IOException {
+        for (int count = 0; count < 110; count++) {
+            nowMs += 60_000;
+            runCycles(1);
+        }
+
+        assertThat(selectSource(nowMs - 30_000).getRun().getPausesCount()).isEqualTo(100);
     }
 
     private GroupSource selectSource(long timeMs) {

@@ -97,11 +97,13 @@ final class PrunerTest {
         Run.Builder run = Run.newBuilder()
                 .setId(backup.createRunId(0))
                 .setLastIndex(lastIndex)
-                .setCompleteMs(lastIndex);
+                .setCompleteMs(lastIndex)
+                .setRetentionClockMs(lastIndex);
         for (long index : checkpointIndexes) {
             CheckpointSummary checkpoint = CheckpointSummary.newBuilder()
                     .setIndex(index)
                     .setTimeMs(index)
+                    .setRetentionClockMs(index)
                     .build();
             List<String> blockIds = List.of("shared", "block-" + index);
             blockIds.forEach(id -> backup.putBlock(id, new byte[1]));

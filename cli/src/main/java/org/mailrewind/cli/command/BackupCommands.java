@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,7 @@ final class BackupCommands extends BaseCommand {
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + maxWait.toNanos();
         ObjectNode status = getClient().get(Resource.of("backup"));
-        // The leaders' times can differ from this node's.
-        Instant requiredEnd = Instant.parse(status.path("time").asText()).plusMillis(Commands.MAX_CLOCK_SKEW_MS);
+        Instant requiredEnd = getLatestLeaderTime(status);
         while (!isComplete(status, requiredEnd)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new IOException(
@@ -73,8 +74,15 @@ final class BackupCommands extends BaseCommand {
             }
             Thread.sleep(POLL_INTERVAL);
             status = getClient().get(Resource.of("backup"));
+            // The clocks may have been set back.
+            requiredEnd = Collections.min(List.of(requiredEnd, getLatestLeaderTime(status)));
         }
         printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+    }
+
+    /** The leaders' times can differ from that of the node that answered. */
+    private static Instant getLatestLeaderTime(JsonNode status) {
+        return Instant.parse(status.path("time").asText()).plusMillis(Commands.MAX_CLOCK_SKEW_MS);
     }
 
     /** An end in the future comes from a wrong clock, and does not show that the latest mail is stored. */
@@ -83,8 +91,7 @@ final class BackupCommands extends BaseCommand {
             return false;
         }
         Instant end = Instant.parse(status.path("end").asText());
-        Instant now = Instant.parse(status.path("time").asText());
-        return !end.isBefore(requiredEnd) && !end.isAfter(now.plusMillis(Commands.MAX_CLOCK_SKEW_MS));
+        return !end.isBefore(requiredEnd) && !end.isAfter(getLatestLeaderTime(status));
     }
 
     @Command(

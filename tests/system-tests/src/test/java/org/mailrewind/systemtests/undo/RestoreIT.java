@@ -170,7 +170,8 @@ class RestoreIT extends UserFixture {
     void earlierNoticesDoNotDescribeACancelledImport() throws Exception {
         Path maildir = CLUSTER.getDirectory().resolve("wrong-before-undo");
         Files.writeString(
-                Files.createDirectories(maildir.resolve("cur")).resolve("1"), Emails.build("bob@example.com", "secret"));
+                Files.createDirectories(maildir.resolve("cur")).resolve("1"),
+                Emails.build("bob@example.com", "secret"));
         JsonNode result = CLUSTER.run("mailbox", "import", address, "--maildir", maildir.toString());
         deliverEmails("own");
         String point = CLUSTER.createSnapshot();
