@@ -699,6 +699,8 @@ paths:
                   undo_id: {type: string}
                   changes: {type: array}
                   folders: {type: array}
+                  scripts: {type: array, description: "The changes to the user's scripts. Can be absent if there are none."}
+                  outgoing: {type: array, description: "The forwards, replies and rejections that are `already-sent`, `withdrawn` or `sent-late`. Can be absent likewise."}
                   unchanged: {$ref: "#/components/schemas/UnchangedEmails"}
                   skipped: {const: true, description: Present if the undo skips this mailbox}
                   snapshot: {$ref: "#/components/schemas/Timeline"}

@@ -171,19 +171,25 @@ final class UndoJson {
             return null;
         }
         FilterForecast forecast = undo.getFilterForecast();
-        String script = forecast.hasSameAsVersion()
-                ? "the script of filter version " + forecast.getSameAsVersion()
-                : "the repair's new script";
         return Json.createObject()
                 .put("changes", forecast.getActivates())
                 .put("active_version", forecast.getActiveVersion())
                 .put("same_as_version", forecast.hasSameAsVersion() ? forecast.getSameAsVersion() : null)
-                .put(
-                        "summary",
-                        forecast.getActivates()
-                                ? "At commit, " + script + " becomes the active filter and replaces version "
-                                        + forecast.getActiveVersion() + "."
-                                : "Filter version " + forecast.getActiveVersion() + " stays active.");
+                .put("summary", summarizeFilterForecast(forecast));
+    }
+
+    private static String summarizeFilterForecast(FilterForecast forecast) {
+        long activeVersion = forecast.getActiveVersion();
+        if (!forecast.getActivates()) {
+            return "Filter version " + activeVersion + " stays active.";
+        }
+        if (forecast.hasSameAsVersion() && forecast.getSameAsVersion() == activeVersion) {
+            return "The script of filter version " + activeVersion + " stays active, and gets a new version at commit.";
+        }
+        String script = forecast.hasSameAsVersion()
+                ? "the script of filter version " + forecast.getSameAsVersion()
+                : "the repair's new script";
+        return "At commit, " + script + " becomes the active filter and replaces version " + activeVersion + ".";
     }
 
     static ObjectNode describeMailbox(UndoMailboxView view) {

@@ -71,11 +71,17 @@ export function renderSkippedMailbox(mailbox) {
   return renderNotice("warning", `The undo skips ${mailbox}, so its mail is not repaired.`);
 }
 
+/** @param {Inspection} inspection */
+export function hasChanges({ changes, folders, scripts = [], outgoing = [] }) {
+  return changes.length + folders.length + scripts.length + outgoing.length > 0;
+}
+
 /**
  * @param {Inspection} inspection
  * @param {number | undefined} replayedChangeCount the mailbox's count in the report, if it is listed there
  */
-export function renderInspection({ mailbox, skipped, changes, folders, live, repaired }, replayedChangeCount) {
+export function renderInspection(inspection, replayedChangeCount) {
+  const { mailbox, skipped, changes, folders, scripts = [], outgoing = [], live, repaired } = inspection;
   const changedIds = new Set(changes.map((change) => change.email_id));
   return [
     skipped && renderSkippedMailbox(mailbox),
@@ -85,9 +91,7 @@ export function renderInspection({ mailbox, skipped, changes, folders, live, rep
         "info",
         `The replay counted ${formatQuantity(replayedChangeCount, "change")}. With the mail and user actions since then, the count is ${formatCount(changes.length)}.`,
       ),
-    !skipped &&
-      changes.length + folders.length === 0 &&
-      renderNotice("info", `The undo changes nothing in ${mailbox}.`),
+    !skipped && !hasChanges(inspection) && renderNotice("info", `The undo changes nothing in ${mailbox}.`),
     div(
       "columns",
       renderTimeline("Before", live, changedIds, "removed"),
@@ -98,6 +102,18 @@ export function renderInspection({ mailbox, skipped, changes, folders, live, rep
         "row",
         folders.map(({ name, change }) => span({}, "Folder ", renderFolder(name), ` ${change}`)),
       ),
+    scripts.length > 0 &&
+      renderTable(scripts, [
+        ["Script", ({ name }) => span("user-text", name)],
+        ["Change", ({ change }) => change],
+      ]),
+    outgoing.length > 0 &&
+      renderTable(outgoing, [
+        ["Outgoing mail", ({ subject }) => renderSubject(subject)],
+        ["Kind", ({ kind }) => kind],
+        ["Recipient", ({ recipient }) => span("user-text", recipient)],
+        ["Outcome", ({ outcome }) => outcome, "nowrap"],
+      ]),
     changes.length > 0 && [
       h3({}, `${formatQuantity(changes.length, "change")} in ${mailbox}`),
       renderTable(changes.slice(0, MAX_CHANGE_ROW_COUNT), [

@@ -99,6 +99,7 @@
 
 /**
  * @typedef {{verbs_replayed: number, mailboxes_changed: number, changes_total: number, compensations: number,
+ *   script_changes: number, late_forwards: number, withdrawn_mail: number, already_sent_mail: number,
  *   folder_changes: number, totals: (Change & {count: number, compensations: number})[],
  *   verdict_changes: VerdictChange[], unchanged_totals: (UnchangedVerdict & {count: number})[],
  *   most_changed: {address: string, changes: number, compensations: number}[]}} Report
@@ -112,6 +113,8 @@
 /**
  * @typedef {{mailbox: string, changes: (Change & {email_id: string, subject: string, compensation: boolean})[],
  *   folders: {name: string, change: string}[], live: TimelineFolder[], repaired: TimelineFolder[],
+ *   scripts?: {name: string, change: string}[],
+ *   outgoing?: {subject: string, kind: string, recipient: string, outcome: string}[],
  *   unchanged: UnchangedEmail[], skipped?: true}} Inspection
  */
 

@@ -19,7 +19,7 @@ import { button, createRegion, details, div, summary as disclosureTitle } from "
 import { renderRevisionNotices } from "./draft-notices.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { getReportedUndo, watchState } from "./monitor.js";
-import { CHANGE_COLUMNS, renderInspection, renderSkippedMailbox } from "./preview-mailbox.js";
+import { CHANGE_COLUMNS, hasChanges, renderInspection, renderSkippedMailbox } from "./preview-mailbox.js";
 import { renderNotRescanned, renderUnchangedEmails, renderUnchangedTotals } from "./preview-unchanged.js";
 import { getControlsKey, getProblemsKey, renderControls, renderProblems } from "./undo-actions.js";
 import { renderNoUndo, renderProgress, renderRepairSummary } from "./undo-status.js";
@@ -67,9 +67,7 @@ function renderMailboxes(undo, report, parameters) {
         "stack",
         renderInspection(result, report.most_changed.find(({ address }) => address === result.mailbox)?.changes),
         result.unchanged.length > 0 && renderUnchangedEmails(result.unchanged),
-        undo.state === "replayed" &&
-          result.changes.length + result.folders.length > 0 &&
-          renderOwnNotice(undo.id, mailbox),
+        undo.state === "replayed" && hasChanges(result) && renderOwnNotice(undo.id, mailbox),
       );
     });
   }
@@ -122,6 +120,13 @@ async function renderReport(undo, parameters) {
       ["Compensations", formatCount(report.compensations), "changes to mail that users have seen"],
       ["Verbs replayed", formatCount(report.verbs_replayed), `since ${undo.to}`],
     ]),
+    report.script_changes + report.late_forwards + report.withdrawn_mail + report.already_sent_mail > 0 &&
+      renderStatistics([
+        ["Script changes", formatCount(report.script_changes), "to users' own filters"],
+        ["Late forwards", formatCount(report.late_forwards), "sent at the commit"],
+        ["Withdrawn mail", formatCount(report.withdrawn_mail), "taken out of the outbox"],
+        ["Already sent mail", formatCount(report.already_sent_mail), "cannot be recalled"],
+      ]),
     div(
       "columns verdicts-totals",
       renderCard("Old against new verdicts", null, renderVerdictChanges(report.verdict_changes)),
@@ -131,7 +136,7 @@ async function renderReport(undo, parameters) {
         report.totals.length === 0
           ? renderEmptyState(
               "No message changes",
-              "In the replayed mailboxes, the repaired timeline equals the present one.",
+              "In the replayed mailboxes, the repaired timeline has the present messages.",
             )
           : renderTable(
               report.totals.toSorted((left, right) => right.count - left.count),

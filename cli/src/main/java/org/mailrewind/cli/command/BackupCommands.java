@@ -3,6 +3,7 @@ package org.mailrewind.cli.command;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatList;
 import static org.mailrewind.cli.output.Text.formatSection;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -181,7 +182,8 @@ final class BackupCommands extends BaseCommand {
         result.set("time", copy.get("time"));
         printResult(
                 result,
-                _ -> formatFields(result, "time", "folders", "exported", "existing", "scripts", "warnings")
+                _ -> formatFields(result, "time", "folders", "exported", "existing", "scripts")
+                        + formatList("Warnings", result.path("warnings"))
                         + formatSection("Not exported", result.path("failures"), "folder", "error"));
         return result.path("failures").isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -3,9 +3,9 @@ package org.mailrewind.cli.command;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatList;
 import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
-import static org.mailrewind.cli.output.Text.formatValue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
@@ -349,16 +348,8 @@ final class ClusterCommands extends BaseCommand {
                         "smtp_port",
                         "lmtp_port",
                         "sieve_port")
-                + formatFindings("Problems", status.path("problems"))
-                + formatFindings("Warnings", status.path("warnings"));
-    }
-
-    private static String formatFindings(String title, JsonNode findings) {
-        return findings.isEmpty()
-                ? ""
-                : findings.valueStream()
-                        .map(finding -> "- " + formatValue(finding) + "\n")
-                        .collect(Collectors.joining("", "\n" + title + "\n", ""));
+                + formatList("Problems", status.path("problems"))
+                + formatList("Warnings", status.path("warnings"));
     }
 
     private static ArrayNode selectNodes(JsonNode status, String role) {

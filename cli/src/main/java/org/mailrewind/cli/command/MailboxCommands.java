@@ -3,6 +3,7 @@ package org.mailrewind.cli.command;
 import static org.mailrewind.cli.output.Text.escapeText;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
+import static org.mailrewind.cli.output.Text.formatList;
 import static org.mailrewind.cli.output.Text.formatSection;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
@@ -236,7 +237,13 @@ final class MailboxCommands extends BaseCommand {
             printResult(result, DeletedMailText::formatDryRun);
             return ExitCode.OK;
         }
-        return printOperation(waitForOperation(result));
+        JsonNode operation = waitForOperation(result);
+        int exitCode = printOperation(operation);
+        if (exitCode == ExitCode.OK && operation.path("messages_restored").asLong() == 0) {
+            getErrorOutput()
+                    .println("mailrewind: no removed message matches; `mailbox deleted` lists those that can return");
+        }
+        return exitCode;
     }
 
     @Command(
@@ -412,8 +419,9 @@ final class MailboxCommands extends BaseCommand {
                         .put("error", effect + "; --mail-only accepts that"));
         printResult(
                 result,
-                _ -> formatFields(result, "operation_id", "folders", "imported", "existing", "scripts", "warnings")
+                _ -> formatFields(result, "operation_id", "folders", "imported", "existing", "scripts")
                         + formatRevertHint(operation) + "\n"
+                        + formatList("Warnings", result.path("warnings"))
                         + formatSection("Not imported", result.path("failures"), "source", "error"));
         return reportFailures(result, "imported");
     }
@@ -436,7 +444,8 @@ final class MailboxCommands extends BaseCommand {
         }
         printResult(
                 result,
-                _ -> formatFields(result, "folders", "exported", "existing", "scripts", "warnings")
+                _ -> formatFields(result, "folders", "exported", "existing", "scripts")
+                        + formatList("Warnings", result.path("warnings"))
                         + formatSection("Not exported", result.path("failures"), "folder", "error"));
         return reportFailures(result, "exported");
     }

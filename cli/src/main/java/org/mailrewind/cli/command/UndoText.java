@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.output.ProgressBar;
@@ -175,7 +176,9 @@ final class UndoText {
             return "Undo " + formatValue(report.path("undo_id"))
                     + " skips this mailbox, so its mail is not repaired.\n";
         }
-        if (report.path("changes").isEmpty() && report.path("folders").isEmpty()) {
+        if (Stream.of("changes", "folders", "scripts", "outgoing")
+                .map(report::path)
+                .allMatch(JsonNode::isEmpty)) {
             return "Undo " + formatValue(report.path("undo_id")) + " changes nothing in this mailbox.\n" + unchanged;
         }
         return formatFields(report, "undo_id")
@@ -192,6 +195,9 @@ final class UndoText {
                         "compensation",
                         "subject")
                 + formatSection("Folders", report.path("folders"), "name", "change")
+                + formatSection("Scripts", report.path("scripts"), "name", "change")
+                + formatSection(
+                        "Outgoing mail", report.path("outgoing"), "email_id", "kind", "recipient", "outcome", "subject")
                 + unchanged;
     }
 
@@ -234,6 +240,14 @@ final class UndoText {
                         + undo.path("id").asText() + "`.";
     }
 
+    /** Until {@code undo repair}, every field of {@code repair} is null, false or an empty array. */
+    private static boolean hasAcceptedRepair(JsonNode undo) {
+        return !undo.hasNonNull("error")
+                && undo.path("repair")
+                        .valueStream()
+                        .anyMatch(field -> field.isTextual() || field.asBoolean() || !field.isEmpty());
+    }
+
     private static String describeNextCommands(JsonNode undo) {
         if (undo.path("paused").asBoolean()) {
             return "\nNext: `undo resume`.";
@@ -242,7 +256,10 @@ final class UndoText {
             return "";
         }
         return switch (undo.path("state").asText()) {
-            case "rewound" -> "\nNext: `undo repair` to set the repair, then `undo replay`.";
+            case "rewound" ->
+                hasAcceptedRepair(undo)
+                        ? "\nNext: `undo replay`."
+                        : "\nNext: `undo repair` to set the repair, then `undo replay`.";
             case "replaying" ->
                 "\nNext: `undo replay` to retry (with --skip ADDRESS to omit a mailbox), or `undo abort`.";
             case "replayed" ->

@@ -87,6 +87,15 @@ public final class Text {
         return rows.isEmpty() ? "" : "\n" + escapeText(title) + "\n" + formatTable(rows, fields);
     }
 
+    /** Returns one line for each of {@code items} below {@code title}, or nothing if there is no item. */
+    public static String formatList(String title, JsonNode items) {
+        return items.isEmpty()
+                ? ""
+                : items.valueStream()
+                        .map(item -> "- " + formatValue(item) + "\n")
+                        .collect(Collectors.joining("", "\n" + title + "\n", ""));
+    }
+
     static void widenColumns(List<List<String>> lines, int[] widths) {
         for (List<String> cells : lines) {
             for (int column = 0; column < widths.length; column++) {

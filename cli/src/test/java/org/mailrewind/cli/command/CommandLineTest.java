@@ -99,6 +99,45 @@ class CommandLineTest {
         assertThat(requests).extracting(Request::body).containsExactly("{\"source\":\"keep;\"}");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'scripts': [{'name': 'forward-all', 'change': 'removed'}] | forward-all  removed",
+                "'outgoing': [{'recipient': 'x@example.net', 'outcome': 'already-sent'}] | x@example.net  already-sent"
+            })
+    void mailboxReportListsScriptsAndOutgoingMail(String member, String expectedRow) {
+        addReply(200, "{'undo_id': 'u1', 'changes': [], 'folders': [], " + member + "}");
+        assertThat(execute("undo", "report", "--mailbox", "a@b")).isZero();
+        assertThat(output.toString()).contains(expectedRow).doesNotContain("changes nothing");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'repair': {'filter': null, 'rescan': false, 'revert_undos': []} | undo repair",
+                "'repair': {'filter': 'keep;'}, 'error': 'refused' | undo repair",
+                "'repair': {'filter': ''} | undo replay",
+                "'repair': {'rescan': true} | undo replay",
+                "'repair': {'revert_undos': ['u1']} | undo replay"
+            })
+    void nextStepOfARewoundUndoDependsOnItsRepair(String members, String expectedCommand) {
+        addReply(200, "{'id': 'u2', 'state': 'rewound', " + members + "}");
+        execute("undo", "status");
+        assertThat(output.toString()).contains("Next: `" + expectedCommand + "`");
+    }
+
+    @Test
+    void restoreWithoutAMatchNamesTheListing() {
+        addReply(200, "{'operation_id': 'op1', 'kind': 'restore', 'messages_restored': 0}");
+        assertThat(execute("mailbox", "restore", "a@b", "--folder", "Misspelled"))
+                .isZero();
+        assertThat(errorOutput.toString()).contains("no removed message matches", "mailbox deleted");
+    }
+
     @Test
     void backupCreateDistrustsARangeThatEndsInTheFuture() throws IOException {
         addReply(200, "{'time': '2027-01-01T10:00:00Z', 'end': '2027-01-01T11:00:00Z'}");

@@ -184,6 +184,34 @@ class ConsoleFeedbackIT {
     }
 
     @Test
+    void previewListsAChangeThatAffectsOnlyAScript() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        CLUSTER.run("undo", "rewind", "--to", CLUSTER.setFilter("keep;"), "--mailbox", address);
+        CLUSTER.run("undo", "repair", "--user-filter", CLUSTER.writeFile("discard;"));
+        String scriptName =
+                "repaired-" + CLUSTER.run("undo", "replay").required("id").asText();
+        signIn(CLUSTER);
+
+        browser.showView("Preview");
+
+        browser.waitForText("main", "Script changes");
+        browser.waitForText("[aria-label='Mailbox before and after'] td", scriptName);
+        assertThat(browser.listTexts(".notice")).noneMatch(text -> text.contains("changes nothing"));
+    }
+
+    @Test
+    void repairWithTheActiveScriptSaysThatItStaysActive() throws Exception {
+        String point = CLUSTER.setFilter("discard;");
+        CLUSTER.setFilter("keep; stop;");
+        CLUSTER.run("undo", "rewind", "--to", point);
+
+        assertThat(CLUSTER.run("undo", "repair", "--filter", CLUSTER.writeFile("keep; stop;"))
+                        .requiredAt("/filter_after_commit/summary")
+                        .asText())
+                .contains("stays active, and gets a new version");
+    }
+
+    @Test
     void tracesByPartOfTheSendersNameOrDomain() throws Exception {
         CLUSTER.deliverRaw(
                 CLUSTER.takeUnusedMailbox(),
