@@ -14,6 +14,9 @@ public final class Node {
     /** Reads the secrets and certificates that {@code configuration} names, and fails as a start would. */
     public static void checkFiles(NodeConfiguration configuration) throws IOException {
         Credentials.load(configuration);
+        if (configuration.role() == NodeConfiguration.Role.STORAGE) {
+            StorageNode.checkFiles(configuration);
+        }
     }
 
     /** Starts the node and blocks. On SIGTERM or SIGINT it stops gracefully and ends the process with status 0. */

@@ -80,14 +80,9 @@ final class StorageNode {
                 new ClusterClock(rpcServer, transport.getClient(), InstantSource.system(), System::nanoTime);
         SlowNodes slowNodes = new SlowNodes(System::nanoTime);
         ScannerSettings scanner = configuration.scanner();
-        List<SecretBox> recordKeys = new ArrayList<>();
-        for (Path keyFile : Stream.concat(Stream.ofNullable(scanner.keyFile()), scanner.previousKeyFiles().stream())
-                .toList()) {
-            recordKeys.add(new SecretBox(SecretFiles.readToken(keyFile)));
-        }
         UndoService undo = context.register(new UndoService(
                 UndoOptions.defaults().withSlowNodes(slowNodes::contains),
-                new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout(), recordKeys),
+                new ScannerOptions(scanner.url(), scanner.concurrency(), scanner.timeout(), readRecordKeys(scanner)),
                 context.registry));
         ShardHost shards = context.register(new ShardHost(
                 createShardOptions(configuration)
@@ -156,6 +151,21 @@ final class StorageNode {
                 configuration.scanner().url() != null,
                 configuration.relay().address() != null,
                 context.registry::scrape));
+    }
+
+    /** Reads the secrets that only a storage node has. It contacts neither the scanner nor the backup's store. */
+    static void checkFiles(NodeConfiguration configuration) throws IOException {
+        readRecordKeys(configuration.scanner());
+        createBackupOptions(configuration).ifPresent(options -> options.store().close());
+    }
+
+    private static List<SecretBox> readRecordKeys(ScannerSettings scanner) throws IOException {
+        List<SecretBox> recordKeys = new ArrayList<>();
+        for (Path keyFile : Stream.concat(Stream.ofNullable(scanner.keyFile()), scanner.previousKeyFiles().stream())
+                .toList()) {
+            recordKeys.add(new SecretBox(SecretFiles.readToken(keyFile)));
+        }
+        return recordKeys;
     }
 
     private static Optional<BackupService.Options> createBackupOptions(NodeConfiguration configuration)

@@ -8,10 +8,36 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.server.config.ConfigurationReader;
 import org.mailrewind.server.config.NodeConfiguration;
 
 class CredentialsTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "backup: {url: 'file:///backup', key_file: missing}",
+                "backup: {url: 's3://bucket/prefix', key_file: token, credentials_file: missing}",
+                "scanner: {url: 'http://127.0.0.1:11333', key_file: missing}",
+                "scanner: {url: 'http://127.0.0.1:11333', key_file: token, previous_key_files: [missing]}"
+            })
+    void checkNamesAMissingSecretOfAStorageNode(String section, @TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("token"), "0123456789abcdef");
+        NodeConfiguration configuration = ConfigurationReader.readFile(
+                Files.writeString(directory.resolve("node.yaml"), """
+                        name: one
+                        role: storage
+                        data_directory: data
+                        cluster: {secret_file: token, storage_nodes: [{name: one, address: "127.0.0.1:7100"}]}
+                        admin: {tokens: [{name: admin, token_file: token}]}
+                        """ + section), NodeConfiguration.class);
+
+        assertThatThrownBy(() -> Node.checkFiles(configuration))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(directory.resolve("missing").toString());
+    }
+
     @Test
     void oneSecretCannotHaveTwoRoles(@TempDir Path directory) throws IOException {
         Files.setPosixFilePermissions(
