@@ -1,6 +1,6 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeLines;
+import static org.mailrewind.cli.output.Text.escapeScript;
 import static org.mailrewind.cli.output.Text.formatCount;
 import static org.mailrewind.cli.output.Text.formatFields;
 import static org.mailrewind.cli.output.Text.formatTable;
@@ -56,7 +56,7 @@ final class FilterCommands extends BaseCommand {
             throws IOException, InterruptedException {
         printResult(
                 getClient().get(Resource.of("filters", Long.toString(version))),
-                result -> escapeLines(result.path("source").asText()));
+                result -> escapeScript(result.path("source").asText()));
     }
 
     @Command(name = "test", description = "Show what a script would have done to recent deliveries. Nothing changes.")

@@ -1,14 +1,12 @@
 package org.mailrewind.cli.command;
 
-import static org.mailrewind.cli.output.Text.escapeText;
+import static org.mailrewind.cli.output.Text.escapeScript;
 import static org.mailrewind.cli.output.Text.formatTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.MailboxScripts;
 import picocli.CommandLine.Command;
@@ -58,12 +56,7 @@ final class SieveCommands extends BaseCommand {
                         : MailboxScripts.findActiveName(scripts.listScripts())
                                 .orElseThrow(() -> new IOException(
                                         address + " has no active script; `sieve list` shows its scripts")));
-        // `sieve put` must be able to read the output, so line breaks and tabs are not escaped.
-        printResult(
-                result,
-                _ -> Pattern.compile("[^\\n\\t]+")
-                        .matcher(result.path("source").asText().replace("\r\n", "\n"))
-                        .replaceAll(match -> Matcher.quoteReplacement(escapeText(match.group()))));
+        printResult(result, _ -> escapeScript(result.path("source").asText()));
     }
 
     @Command(name = "activate", description = "Make a script the mailbox's one active script.")

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Formats JSON values for a terminal. Subjects, folder names and addresses cannot inject control sequences. */
@@ -30,6 +32,13 @@ public final class Text {
     /** Like {@link #escapeText}, but keeps line breaks and expands tabs. */
     public static String escapeLines(String text) {
         return text.replace("\t", "    ").lines().map(Text::escapeText).collect(Collectors.joining("\n"));
+    }
+
+    /** Like {@link #escapeLines}, but keeps tabs and a final line break, so that the output is an equivalent script. */
+    public static String escapeScript(String source) {
+        return Pattern.compile("[^\\n\\t]+")
+                .matcher(source.replaceAll("\\r\\n?", "\n"))
+                .replaceAll(match -> Matcher.quoteReplacement(escapeText(match.group())));
     }
 
     public static String formatCount(long count) {

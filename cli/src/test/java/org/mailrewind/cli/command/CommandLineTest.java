@@ -130,6 +130,14 @@ class CommandLineTest {
         assertThat(output.toString()).contains("Next: `" + expectedCommand + "`");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"filter show 1", "sieve get a@b main"})
+    void printedScriptKeepsTabsAndEveryLineBreak(String command) {
+        addReply(200, "{'source': '# a\\rkeep;\\r\\n\\tstop;\\n'}");
+        assertThat(execute(command.split(" "))).isZero();
+        assertThat(output.toString()).isEqualTo("# a\nkeep;\n\tstop;\n");
+    }
+
     @Test
     void restoreWithoutAMatchNamesTheListing() {
         addReply(200, "{'operation_id': 'op1', 'kind': 'restore', 'messages_restored': 0}");
