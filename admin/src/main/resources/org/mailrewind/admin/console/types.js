@@ -44,7 +44,7 @@
 /**
  * @typedef {{filter: string | null, since: string | null, until: string | null, cancel_operations: string[],
  *   cancel_clients: string[], revert_undos: string[], override_later_filters: boolean, rescan: boolean,
- *   superseding_filter_version: number | null,
+ *   superseding_filter_version: number | null, user_filter: string | null,
  *   rescore: boolean, rescan_if: string | null}} Repair
  */
 

@@ -75,6 +75,7 @@ export function renderRepairSummary(undo) {
         .join("; "),
     ],
     ["Filter", repair.filter === null ? "Not replaced" : pre({ class: "script", tabindex: 0 }, repair.filter)],
+    ["User's filter", repair.user_filter !== null && pre({ class: "script", tabindex: 0 }, repair.user_filter)],
     [
       "Filter ends at",
       repair.superseding_filter_version !== null && `v${repair.superseding_filter_version}, whose verdicts stay`,

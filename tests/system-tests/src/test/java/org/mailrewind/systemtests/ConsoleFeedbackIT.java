@@ -187,13 +187,15 @@ class ConsoleFeedbackIT {
     void previewListsAChangeThatAffectsOnlyAScript() throws Exception {
         String address = CLUSTER.takeUnusedMailbox();
         CLUSTER.run("undo", "rewind", "--to", CLUSTER.setFilter("keep;"), "--mailbox", address);
-        CLUSTER.run("undo", "repair", "--user-filter", CLUSTER.writeFile("discard;"));
+        CLUSTER.deliver(address, "unaffected");
+        CLUSTER.run("undo", "repair", "--user-filter", CLUSTER.writeFile("keep; # corrected"));
         String scriptName =
                 "repaired-" + CLUSTER.run("undo", "replay").required("id").asText();
         signIn(CLUSTER);
 
         browser.showView("Preview");
 
+        browser.waitForText("dd", "keep; # corrected");
         browser.waitForText("main", "Script changes");
         browser.waitForText("[aria-label='Mailbox before and after'] td", scriptName);
         assertThat(browser.listTexts(".notice")).noneMatch(text -> text.contains("changes nothing"));
