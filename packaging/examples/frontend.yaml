@@ -44,5 +44,8 @@ listeners:
     # trusted_proxies: [10.0.0.0/24]
   # For a Postfix on this machine.
   - {protocol: lmtp, listen: "127.0.0.1:24", tls: none}
+  # - {protocol: socketmap, listen: "127.0.0.1:7024", tls: none}
+  # To let users edit their filters:
+  # - {protocol: managesieve, listen: "0.0.0.0:4190", tls: starttls}
   # To receive mail directly instead:
   # - {protocol: smtp, listen: "0.0.0.0:25", tls: starttls}
