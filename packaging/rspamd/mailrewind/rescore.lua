@@ -38,12 +38,16 @@ local function start_rescore(task)
   task:cache_set(RESCORE_CACHE_KEY, batch)
 end
 
+-- rspamd evaluates the composites of all results a second time if a postfilter adds a symbol to the default result.
+-- Returning true adds one, so either all emails of a request must have late symbols, or none.
 local function insert_late_symbols(task)
   local batch = task:cache_get(RESCORE_CACHE_KEY) or {}
+  local has_late_symbols = batch[1] ~= nil and batch[1].late_symbols ~= ''
   for _, email in ipairs(batch) do
-    email.is_scorable = email.is_scorable
+    email.is_scorable = email.is_scorable and (email.late_symbols ~= '') == has_late_symbols
         and symbol_format.insert_symbols(task, email.result_name, email.late_symbols, batch.weights_by_name)
   end
+  return has_late_symbols
 end
 
 local function list_header_values(email, name)

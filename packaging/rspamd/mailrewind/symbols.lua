@@ -9,6 +9,7 @@ local SYMBOL_END = '\30'
 local VALUE_SEPARATOR = '\31'
 local UNKNOWN_MULTIPLIER = '?'
 local MAX_SYMBOLS_BYTES = 8 * 1024
+local SCORE_TOLERANCE = 1e-6
 
 -- A second result of each recorded scan. OFFSET_SYMBOL keeps its groups below their limits, so no score is clipped.
 local UNCLIPPED_RESULT = 'mailrewind_unclipped'
@@ -86,20 +87,28 @@ local function split_symbols(text)
   return early_symbols:sub(2), late_symbols
 end
 
--- Returns false if a symbol's multiplier is unknown and matters.
+local function is_clipped(task, result_name, name, expected_score)
+  local results = task:get_symbol(name, result_name)
+  return not results or math.abs(results[1].score - expected_score) > SCORE_TOLERANCE
+end
+
+-- Returns false if a symbol's multiplier is unknown and matters, or if a group limit clips a score. The record merges
+-- a symbol's insertions, whose order decides how the symbols share the limit.
 local function insert_symbols(task, result_name, text, weights_by_name)
   for name, multiplier, option_text in text:gmatch('([^\31]+)\31([^\30\31]+)([^\30]*)\30') do
-    if multiplier == UNKNOWN_MULTIPLIER then
-      weights_by_name[name] = weights_by_name[name] or configuration.get_weight(name)
-      if weights_by_name[name] ~= 0 then
-        return false
-      end
+    local weight = weights_by_name[name] or configuration.get_weight(name)
+    weights_by_name[name] = weight
+    if multiplier == UNKNOWN_MULTIPLIER and weight ~= 0 then
+      return false
     end
     local options = {}
     for option in option_text:gmatch('\31([^\31]*)') do
       options[#options + 1] = option
     end
     task:insert_result_named(result_name, name, tonumber(multiplier) or 1, options)
+    if weight ~= 0 and is_clipped(task, result_name, name, weight * tonumber(multiplier)) then
+      return false
+    end
   end
   return true
 end

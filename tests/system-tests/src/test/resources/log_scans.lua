@@ -53,3 +53,27 @@ rspamd_config:register_symbol({
     return task:get_subject() == (rspamd_config:get_module_opt('blocklist', 'subject') or 'Blocklisted')
   end,
 })
+
+rspamd_config:register_symbol({
+  name = 'POSTFILTERED',
+  type = 'postfilter',
+  score = 0.5,
+  callback = function(task)
+    return (task:get_subject() or ''):find('^Postfiltered') ~= nil
+  end,
+})
+
+local repeating_check_id = rspamd_config:register_symbol({
+  name = 'TEST_REPEATING_CHECK',
+  type = 'callback',
+  callback = function(task)
+    if task:get_subject() == 'Repeated' then
+      for _, name in ipairs({ 'REPEATED', 'INTERLEAVED', 'REPEATED' }) do
+        task:insert_result(name, 1)
+      end
+    end
+  end,
+})
+for _, name in ipairs({ 'REPEATED', 'INTERLEAVED' }) do
+  rspamd_config:register_symbol({ name = name, type = 'virtual', parent = repeating_check_id, score = 0.5 })
+end

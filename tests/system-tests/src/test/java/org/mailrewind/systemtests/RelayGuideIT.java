@@ -226,6 +226,44 @@ class RelayGuideIT {
     }
 
     @Test
+    void rescoreEvaluatesCompositesOfPostfilterSymbols() throws Exception {
+        String user = CLUSTER.createMailbox();
+        for (int index = 0; index < 6; index++) {
+            sendEmail(List.of(user), Emails.build(user, "Newsletter " + index));
+            sendEmail(List.of(user), Emails.build(user, "Postfiltered newsletter " + index));
+        }
+        restartRspamd(0.5, RspamdInstance.KEY, """
+                composites { FRAUD { expression = "NEWSLETTER & POSTFILTERED"; score = 8; } }
+                """);
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(12);
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("Junk")).hasSize(6).allMatch(subject -> subject.startsWith("Postfiltered"));
+        }
+    }
+
+    @Test
+    void rescoreScansWhatAGroupLimitClips() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Repeated"));
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        // A scan gives REPEATED 5 and INTERLEAVED 5 points. One insertion of REPEATED would give them 10 and 0.
+        restartRspamd(0.5, RspamdInstance.KEY, """
+                group "limited" { max_score = 10; symbols { REPEATED { weight = 5; } INTERLEAVED { weight = 5; } } }
+                composites { EXCUSED { expression = "REPEATED"; score = 3; } }
+                """);
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("Junk")).containsExactly("Repeated");
+        }
+    }
+
+    @Test
     void rescoreScansWhatItWouldDiscard() throws Exception {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Newsletter"));

@@ -26,6 +26,7 @@ import org.mailrewind.shard.undo.state.ScannerFields;
 /** An email's first scan, restored byte for byte from the stored email and its {@link ScanRecord}. */
 final class RecordedScan {
     private static final ByteString QUEUE_ID_PREFIX = ByteString.copyFromUtf8("Queue-ID:");
+    private static final ByteString SYMBOL_END = ByteString.copyFrom(new byte[] {30});
     private static final Pattern ID_CLAUSE = Pattern.compile("\\sid\\s+([^\\s;]+)");
 
     /** An answer replaces all fields of a name, and the MTA or the front-end adds or renames these after the scan. */
@@ -88,6 +89,11 @@ final class RecordedScan {
                         .addAllRequestHeaders(record.getRequestHeadersList())
                         .setSymbols(record.getSymbols())
                         .build();
+    }
+
+    /** Returns whether a postfilter added a symbol. An empty symbol precedes those. */
+    static boolean hasLateSymbols(ScanRecord rescoreInput) {
+        return !SYMBOL_END.concat(rescoreInput.getSymbols()).endsWith(SYMBOL_END.concat(SYMBOL_END));
     }
 
     boolean wasSpam() {

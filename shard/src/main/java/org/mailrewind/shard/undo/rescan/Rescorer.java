@@ -45,18 +45,22 @@ final class Rescorer {
     Result rescoreEmails(List<PendingEmail> emails) throws IOException, InterruptedException {
         List<PendingEmail> unscoredEmails = new ArrayList<>();
         List<PendingEmail> postedEmails = new ArrayList<>();
-        RescoreRequest.Builder request = RescoreRequest.newBuilder();
-        for (PendingEmail email : emails) {
-            ScanRecord input =
-                    email.recorded() == null ? null : email.recorded().findRescoreInput();
-            if (input == null) {
-                unscoredEmails.add(email);
-            } else {
-                postedEmails.add(email);
-                request.addRecords(input);
+        List<RescoreResult> results = new ArrayList<>();
+        emails.stream().filter(email -> findInput(email) == null).forEach(unscoredEmails::add);
+        // rspamd decides per request whether it evaluates the composites again after the postfilters.
+        for (boolean hasLateSymbols : List.of(false, true)) {
+            RescoreRequest.Builder request = RescoreRequest.newBuilder();
+            for (PendingEmail email : emails) {
+                ScanRecord input = findInput(email);
+                if (input != null && RecordedScan.hasLateSymbols(input) == hasLateSymbols) {
+                    postedEmails.add(email);
+                    request.addRecords(input);
+                }
+            }
+            if (request.getRecordsCount() > 0) {
+                results.addAll(scanner.rescore(request.build()));
             }
         }
-        List<RescoreResult> results = postedEmails.isEmpty() ? List.of() : scanner.rescore(request.build());
         List<ScannedEmail> answers = new ArrayList<>();
         // A retry after a failed scan must check the same sample.
         Map<String, Integer> counts = new HashMap<>(countsByTransition);
@@ -86,6 +90,10 @@ final class Rescorer {
         }
         countsByTransition = counts;
         return new Result(answers, unscoredEmails, "");
+    }
+
+    private static @Nullable ScanRecord findInput(PendingEmail email) {
+        return email.recorded() == null ? null : email.recorded().findRescoreInput();
     }
 
     private @Nullable ScanAnswer findUsableAnswer(PendingEmail email, RecordedScan recorded, RescoreResult result)
