@@ -14,6 +14,7 @@ repair did not restore the email either. It takes a client that copies in a loop
 | Never drop a guard, and refuse a `COPY` from a guarded family that has reached the bound. | Chosen. The rules lose a clause. |
 
 One `COPY` can still double a family just below the bound, and an `APPEND` adds one message. A family that is larger when its guard
-starts costs each verb one row read per message, and the verb that ends the guard one write per message (guard-2, not measured).
+starts costs each verb one row read per message, and the verb that ends the guard one write per message (guard-2).
+On a busy machine, a `STORE` took 0.55 to 1.0 s with 65,536 messages, and 10 to 21 ms on another email (9 runs). Two runs under more load got `BYE`.
 
 Test: `GuardsTest.familyAboveTheCopyLimitKeepsItsGuardAndCannotBeCopied`.
