@@ -35,6 +35,23 @@ class MigrationIT {
     @TempDir
     Path directory;
 
+    /** From 1,000 messages on, an export calls {@code syncfs}. */
+    @Test
+    void largeExportPrintsNoWarning() throws Exception {
+        String address = CLUSTER.createMailbox();
+        CLUSTER.deliver(address, "copied");
+        CLUSTER.multiplyInbox(address, 1024);
+
+        assertThat(CLUSTER.execute(
+                        "mailbox",
+                        "export",
+                        address,
+                        "--maildir",
+                        directory.resolve("large").toString()))
+                .satisfies(result -> assertThat(result.exitStatus()).isZero())
+                .satisfies(result -> assertThat(result.stderr()).doesNotContain("WARNING"));
+    }
+
     @Test
     void mbsyncDownloadsNothingAgainAfterAnImportOrAnExport() throws Exception {
         assumeTrue(Files.isExecutable(Path.of(DOVECOT_IMAP)), "install dovecot-imapd to run this test");
