@@ -165,8 +165,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** See {@link WriteBuffer#deferIndexing}. */
-    public void deferIndexing() {
-        buffer.deferIndexing();
+    public void deferIndexing(MailboxId id) {
+        buffer.deferIndexing(id.value());
     }
 
     public long getUncommittedBytes() {

@@ -114,7 +114,7 @@ public final class PartApplier {
     }
 
     private void copyRows(MailboxId id, Decoder in) {
-        shard.deferIndexing();
+        shard.deferIndexing(id);
         for (int rowCount = in.readInt(); rowCount > 0; rowCount--) {
             byte[] key = Keys.readSuffix(in, id);
             if (in.readBoolean()) {

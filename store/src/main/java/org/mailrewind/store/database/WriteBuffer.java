@@ -1,5 +1,8 @@
 package org.mailrewind.store.database;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,13 +40,13 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private final List<NavigableMap<byte[], Write>> writesByFamily = new ArrayList<>();
     private final List<Rollback> sinceSavepoint = new ArrayList<>();
 
-    /** The {@link Family#STATE} writes since {@link #deferIndexing}, in order. They supersede the indexed ones. */
+    /** The {@link Family#STATE} writes of {@link #deferredPrefixes}, in order. They supersede the indexed ones. */
     private final List<Write> unindexedWrites = new ArrayList<>();
 
     /** How many of {@link #unindexedWrites} precede the savepoint. */
     private int savedUnindexedCount;
 
-    private boolean defersIndexing;
+    private final LongSet deferredPrefixes = new LongOpenHashSet();
     private final BodySegmentWriter segments;
     private long sizeBytes;
 
@@ -67,7 +70,10 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** Returns what the row holds, which may be a {@link ValuePointer}. */
     byte @Nullable [] getRow(Family family, byte[] key) {
-        Write write = indexWrites(family).get(key);
+        if (isDeferred(family, key)) {
+            indexDeferredWrites();
+        }
+        Write write = getWrites(family).get(key);
         if (write != null) {
             return write.value();
         }
@@ -84,8 +90,11 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return generation.scan(readOptions, family, from, to);
         }
-        List<Write> writes =
-                new ArrayList<>(indexWrites(family).subMap(from, to).values());
+        boolean spansPrefixes = Arrays.mismatch(from, to) < Long.BYTES;
+        if (isDeferred(family, from) || (family == Family.STATE && spansPrefixes)) {
+            indexDeferredWrites();
+        }
+        List<Write> writes = new ArrayList<>(getWrites(family).subMap(from, to).values());
         if (family.hasLargeValues()) {
             writes.replaceAll(write -> new Write(write.key(), segments.loadValue(family, write.value())));
         }
@@ -112,16 +121,23 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     }
 
     /**
-     * Passes {@link Family#STATE} writes to RocksDB in the given order, without sorting or coalescing them, until the
-     * next commit or read of that family. No result changes. It is faster only for distinct, mostly ascending keys
-     * (journal/design/commit-cost.md).
+     * Passes the {@link Family#STATE} writes whose keys start with the eight bytes of {@code keyPrefix} to RocksDB in the
+     * given order, without sorting or coalescing them, until the next commit or a read of a deferred prefix. No result
+     * changes. It is faster only for distinct, mostly ascending keys (journal/design/commit-cost.md).
      */
-    public void deferIndexing() {
-        defersIndexing = true;
+    public void deferIndexing(long keyPrefix) {
+        deferredPrefixes.add(keyPrefix);
+    }
+
+    private boolean isDeferred(Family family, byte[] key) {
+        return family == Family.STATE
+                && !deferredPrefixes.isEmpty()
+                && key.length >= Long.BYTES
+                && deferredPrefixes.contains(ByteBuffer.wrap(key).getLong());
     }
 
     private void add(Family family, Write write) {
-        if (defersIndexing && family == Family.STATE) {
+        if (isDeferred(family, write.key())) {
             unindexedWrites.add(write);
         } else {
             indexWrite(family, write);
@@ -133,25 +149,20 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         sinceSavepoint.add(new Rollback(family, write, getWrites(family).put(write.key(), write)));
     }
 
-    /** Returns all uncommitted writes of {@code family} by key. */
-    private NavigableMap<byte[], Write> indexWrites(Family family) {
-        NavigableMap<byte[], Write> writes = getWrites(family);
-        if (defersIndexing && family == Family.STATE) {
-            for (int index = 0; index < unindexedWrites.size(); index++) {
-                Write write = unindexedWrites.get(index);
-                if (index < savedUnindexedCount) {
-                    writes.put(write.key(), write);
-                } else {
-                    indexWrite(family, write);
-                }
+    private void indexDeferredWrites() {
+        for (int index = 0; index < unindexedWrites.size(); index++) {
+            Write write = unindexedWrites.get(index);
+            if (index < savedUnindexedCount) {
+                getWrites(Family.STATE).put(write.key(), write);
+            } else {
+                indexWrite(Family.STATE, write);
             }
-            endDeferral();
         }
-        return writes;
+        endDeferral();
     }
 
     private void endDeferral() {
-        defersIndexing = false;
+        deferredPrefixes.clear();
         unindexedWrites.clear();
         savedUnindexedCount = 0;
     }

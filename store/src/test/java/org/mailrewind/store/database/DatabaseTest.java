@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -134,15 +135,28 @@ class DatabaseTest {
     @Test
     void deferredIndexingChangesNoResult() throws IOException {
         Random random = new Random(1);
-        List<String> keys = List.of("a", "b", "c", "d");
+        List<String> prefixes = List.of("mailbox1", "mailbox2", "mailbox3");
+        List<String> keys = List.of("a", "mailbox1a", "mailbox1b", "mailbox2a", "mailbox2b", "mailbox3a");
         Map<String, byte[]> expected = new TreeMap<>();
         Map<String, byte[]> saved = Map.of();
         try (Database database = open();
                 WriteBuffer buffer = database.openWriteBuffer()) {
             for (int step = 0; step < 20_000; step++) {
                 String key = keys.get(random.nextInt(keys.size()));
-                switch (random.nextInt(16)) {
-                    case 0, 1, 2 -> buffer.deferIndexing();
+                switch (random.nextInt(17)) {
+                    case 0, 1, 2 -> buffer.deferIndexing(ByteBuffer.wrap(toBytes(prefixes.get(random.nextInt(prefixes.size())))).getLong());
+                    case 11 -> {
+                        String prefix = key.substring(0, 1 + random.nextInt(key.length()));
+                        try (Cursor cursor = buffer.scanPrefix(Family.STATE, toBytes(prefix))) {
+                            for (Map.Entry<String, byte[]> row : expected.entrySet()) {
+                                if (row.getKey().startsWith(prefix)) {
+                                    assertThat(cursor.next()).isTrue();
+                                    assertThat(cursor.getValue()).isEqualTo(row.getValue());
+                                }
+                            }
+                            assertThat(cursor.next()).isFalse();
+                        }
+                    }
                     case 3 -> assertThat(buffer.get(Family.STATE, toBytes(key))).isEqualTo(expected.get(key));
                     case 4 -> {
                         try (Cursor cursor = buffer.scanPrefix(Family.STATE, toBytes(key))) {

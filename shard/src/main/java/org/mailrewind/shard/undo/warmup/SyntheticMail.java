@@ -94,10 +94,8 @@ final class SyntheticMail {
 
     void createMailboxes(int count) throws InterruptedException {
         for (int index = 0; index < count; index++) {
-            if (Thread.interrupted()) {
-                throw new InterruptedException();
-            }
-            String address = "user" + ++mailboxCount + "@warm-up.invalid";
+            checkInterruption();
+            String address = formatAddress(++mailboxCount);
             applyControl(ControlRequest.newBuilder()
                     .setCreateMailboxes(CreateMailboxes.newBuilder()
                             .addAccounts(Account.newBuilder().setAddress(address))));
@@ -110,6 +108,31 @@ final class SyntheticMail {
                 applyUserVerb(address, 1 + random.nextInt((number + 1) / 2));
             }
         }
+    }
+
+    /**
+     * Applies verbs to the newest {@code count} mailboxes. After a cutover they meet guards, retired UIDs and notices, for
+     * which the JVM would otherwise recompile the live write path during the first commit.
+     */
+    void useMailboxes(int count) throws InterruptedException {
+        for (int index = 0; index < count; index++) {
+            checkInterruption();
+            String address = formatAddress(mailboxCount - index);
+            deliverEmail(address);
+            for (int number = 0; number < MAX_DELIVERY_COUNT; number++) {
+                applyUserVerb(address, 1 + random.nextInt(MAX_DELIVERY_COUNT / 2));
+            }
+        }
+    }
+
+    private static void checkInterruption() throws InterruptedException {
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+    }
+
+    private static String formatAddress(long mailboxNumber) {
+        return "user" + mailboxNumber + "@warm-up.invalid";
     }
 
     private void deliverEmail(String address) {

@@ -98,6 +98,7 @@ public final class UndoWarmUp implements Runnable {
                 runStep(shard, directive, UndoStep.UNDO_STEP_REPLAY);
                 changeCount +=
                         runStep(shard, directive, UndoStep.UNDO_STEP_COMMIT).getChanges();
+                mail.useMailboxes(mailboxesPerUndo / 4);
             }
             return changeCount;
         } finally {
