@@ -2,7 +2,7 @@
 
 **Problem.** A first undo of 1 million verbs on three local nodes cost the JIT compilers 4.6 and 7.0 core-seconds, and the
 workers 6.0 and 8.7. The compilers were nearly idle before it. JFR counted 908 deoptimizations: real mail takes branches
-and types that the synthetic warm-up does not. [The commit phase](commit-phase-0.4.0.md) lists all the changes.
+and types that the synthetic warm-up does not. [Later runs](five-nodes-0.4.0.md) show that the rehearsal gains 1.4 times, and that the pacer is not why p99 rose.
 
 **Method.** The machine had 32 cores and a load of 70 to 100, so no wall time is usable, and equal runs differ by 10 to 20% in
 CPU time. *One thread* means one replica's nine shards of the standard incident (3,453 changed mailboxes), undone on one
@@ -44,5 +44,5 @@ this row layout allows at most 3 times, and the profile is otherwise flat.
 - **No row for an unchanged mailbox.** The `Cutover` is what puts a repair in force. Suppose that both filters send an email to Junk
   for its score, before the faulty rule is reached. Without a `Cutover`, a later rescan that lowers the score would run the faulty
   rule. So it needs an implicit cutover at the commit's position, in the rules, both models and every stage of a commit.
-- **Deferred indexing per mailbox** was written and set aside, because it conflicted with write-behind. It was not measured.
+- **Deferred indexing per mailbox** was set aside because it conflicted with write-behind, and [built later](five-nodes-0.4.0.md#two-changes-from-the-profile).
 - **A smaller young generation** and **`Tier4InvocationThreshold`** were not tried again.

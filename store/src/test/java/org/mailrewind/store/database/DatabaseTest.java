@@ -144,7 +144,9 @@ class DatabaseTest {
             for (int step = 0; step < 20_000; step++) {
                 String key = keys.get(random.nextInt(keys.size()));
                 switch (random.nextInt(17)) {
-                    case 0, 1, 2 -> buffer.deferIndexing(ByteBuffer.wrap(toBytes(prefixes.get(random.nextInt(prefixes.size())))).getLong());
+                    case 0, 1, 2 ->
+                        buffer.deferIndexing(ByteBuffer.wrap(toBytes(prefixes.get(random.nextInt(prefixes.size()))))
+                                .getLong());
                     case 11 -> {
                         String prefix = key.substring(0, 1 + random.nextInt(key.length()));
                         try (Cursor cursor = buffer.scanPrefix(Family.STATE, toBytes(prefix))) {
