@@ -286,7 +286,7 @@ public record MailboxRoutes(Backend backend) {
     /** A front-end of release 0.2.0 cannot verify a wrapped hash. */
     private String checkSchemeAvailable(String password) {
         if (PasswordHashes.isWrapped(password)) {
-            backend.checkUpgradeFinished("the password scheme WRAPPED");
+            backend.checkUpgradeFinished("use of the password scheme WRAPPED");
         }
         return password;
     }

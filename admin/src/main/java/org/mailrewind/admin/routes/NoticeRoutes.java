@@ -44,11 +44,11 @@ public record NoticeRoutes(Backend backend) {
     static Optional<NoticeWording> findUndoWording(Backend backend, Fields undoFields) {
         Optional<Fields> fields = undoFields.findObject("notice", WORDING_FIELDS);
         fields.ifPresent(_ -> backend.checkUpgraded("a notice's wording"));
-        return fields.map(NoticeRoutes::parseWording);
+        return fields.map(wordingFields -> parseWording(backend, wordingFields));
     }
 
     private JsonNode setWording(Request request) throws InterruptedException {
-        NoticeWording wording = parseWording(request.readFields(WORDING_FIELDS));
+        NoticeWording wording = parseWording(backend, request.readFields(WORDING_FIELDS));
         boolean replaces =
                 request.findParameter("replace").filter("true"::equals).isPresent();
         if (!replaces && wording.getSerializedSize() == 0) {
@@ -62,7 +62,7 @@ public record NoticeRoutes(Backend backend) {
         return submit(request, parseScope(request).setReplaces(true));
     }
 
-    private static NoticeWording parseWording(Fields fields) {
+    private static NoticeWording parseWording(Backend backend, Fields fields) {
         NoticeWording.Builder wording = NoticeWording.newBuilder();
         try {
             fields.findText("sender").map(NoticeWordings::encodeSender).ifPresent(wording::setSender);
@@ -72,6 +72,13 @@ public record NoticeRoutes(Backend backend) {
                     .ifPresent(phrases -> wording.addAllPhrases(NoticeWordings.encodePhrases(phrases::findText)));
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
+        }
+        // Release 0.3.0 cannot list a wording with a phrase that it lacks.
+        int releasedPhraseCount = List.of(PHRASE_NAMES).indexOf(NoticePhrase.OFFLINE_CHANGES.getName());
+        for (int index = releasedPhraseCount; index < wording.getPhrasesCount(); index++) {
+            if (!wording.getPhrases(index).isEmpty()) {
+                backend.checkUpgradeFinished("use of the phrase " + PHRASE_NAMES[index]);
+            }
         }
         return wording.build();
     }

@@ -104,7 +104,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private String getAddress(Request request) {
-        backend.checkUpgradeFinished("`sieve`");
+        backend.checkUpgradeFinished("`sieve` command");
         return MailboxRoutes.getAddress(backend, request);
     }
 }

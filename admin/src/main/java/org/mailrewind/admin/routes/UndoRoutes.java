@@ -148,7 +148,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     }
 
     private CommitStage parseStage(Request request, Fields fields) throws InterruptedException {
-        backend.checkUpgradeFinished("a staged commit");
+        backend.checkUpgradeFinished("staged commit");
         UndoScope scope = parseScope(backend, fields);
         Optional<Long> percent = fields.findCount("percent");
         if (percent.isEmpty() && scope.equals(UndoScope.getDefaultInstance())) {
@@ -173,7 +173,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 request, () -> skipped.forEach(address -> MailboxRoutes.checkMailbox(backend, address)));
         boolean allowsUnavailable = fields.getBoolean(ALLOW_UNAVAILABLE, false);
         if (allowsUnavailable) {
-            backend.checkUpgradeFinished("--allow-unavailable");
+            backend.checkUpgradeFinished("step with --allow-unavailable");
         }
         return ChangeUndo.newBuilder()
                 .setAction(action)
@@ -342,9 +342,13 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                         text -> Arguments.parseId("operation", Names.OPERATION_PREFIX, text)))
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
+        if (repair.getCancelledClientsList().stream().anyMatch(client -> client.contains("/"))) {
+            // A shard replica of an earlier release would fail to apply the directive that the others apply.
+            backend.checkUpgradeFinished("cancellation of a network");
+        }
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
         fields.findText("user_filter").ifPresent(source -> {
-            backend.checkUpgraded("a repair of a user's script");
+            backend.checkUpgradeFinished("repair of a user's script");
             repair.setUserFilterSource(Arguments.checkUserScript(source, hasRelay));
         });
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
@@ -359,7 +363,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             }
             backend.checkUpgraded("a rescan");
             if (isRescore) {
-                backend.checkUpgradeFinished("a rescore");
+                backend.checkUpgradeFinished("rescore");
             }
             repair.setRescan(Rescan.newBuilder().setRescore(isRescore).setCondition(condition.orElse("")));
         } else if (isRescore) {

@@ -27,6 +27,7 @@ import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Commands;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.mailrewind.model.FeatureLevel;
 
 /** The leader's failure detector. It turns heartbeats into topology changes, one logged update at a time. */
 final class NodeMonitor {
@@ -65,6 +66,10 @@ final class NodeMonitor {
         }
         NodeDescription.Builder description =
                 report.getDescription().toBuilder().clearPid();
+        if (!Topologies.getFeatureLevel(environment.state().get().getTopology()).isAtLeast(FeatureLevel.RELEASE_0_4)) {
+            // A replica of an earlier release would halt on these fields.
+            description.clearSievePort().clearSocketmapPort();
+        }
         Node node = indexNodes().get(getKey(report.getDescription()));
         if (node != null) {
             long nowMs = environment.scheduler().getMonotonicMs();

@@ -23,6 +23,7 @@ import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.coordinator.proto.NodeRole;
 import org.mailrewind.coordinator.proto.OpenUndo;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.model.FeatureLevel;
@@ -150,6 +151,32 @@ class CoordinatorTest {
 
         assertThat(coordinator.getStateMachine().getState().getTopology().getEpoch())
                 .isGreaterThan(lost.getEpoch());
+    }
+
+    /** A replica of release 0.3.0 halts on a logged field that it does not know. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    @Timeout(20)
+    void portsOfLaterListenersAreLoggedOnlyAtLevel4(int level) throws InterruptedException {
+        Topology topology = InitialTopology.create(NODES, 1, FeatureLevel.fromNumber(level));
+        Coordinator coordinator = startLeader(() -> topology);
+        NodeDescription released = NodeDescription.newBuilder()
+                .setName("frontend1")
+                .setRole(NodeRole.NODE_ROLE_FRONTEND)
+                .setImapPort(143)
+                .build();
+        NodeDescription reported =
+                released.toBuilder().setSievePort(4190).setSocketmapPort(2525).build();
+
+        coordinator
+                .handleHeartbeat(NodeReport.newBuilder().setDescription(reported).build())
+                .join();
+        while (coordinator.getStateMachine().getState().getTopology().getNodesCount() == NODES.size()) {
+            Thread.sleep(10);
+        }
+
+        assertThat(coordinator.getStateMachine().getState().getTopology().getNodes(NODES.size()).getDescription())
+                .isEqualTo(level == 4 ? reported : released);
     }
 
     private static void sendHeartbeats(Coordinator coordinator) {
