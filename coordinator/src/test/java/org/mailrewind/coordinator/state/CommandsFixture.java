@@ -46,11 +46,11 @@ abstract class CommandsFixture {
         submit(Command.newBuilder().setBootstrap(InitialTopology.create(List.of(node), 1)));
     }
 
-    /** Starts at the last feature level at which one undo runs at a time. */
-    void bootstrapLevel3Cluster() {
+    /** Below level 4, one undo runs at a time. */
+    void bootstrapClusterAtLevel(int level) {
         bootstrapCluster();
         state = state.toBuilder()
-                .setTopology(state.getTopology().toBuilder().setFeatureLevel(FeatureLevel.RELEASE_0_3.getNumber()))
+                .setTopology(state.getTopology().toBuilder().setFeatureLevel(level))
                 .build();
     }
 

@@ -742,14 +742,19 @@ class CommandsTest extends CommandsFixture {
 
     @ParameterizedTest
     @CsvSource({
-        "1, REPLAY, rewound",
-        "1, ABORT, aborted",
-        "1, COMMIT, committing",
-        "2, REPLAY, aborted aborted",
-        "2, COMMIT, aborted committing"
+        "3, 1, REPLAY, rewound",
+        "3, 1, ABORT, aborted",
+        "3, 1, COMMIT, committing",
+        "3, 2, REPLAY, aborted aborted",
+        "3, 2, COMMIT, aborted committing",
+        "4, 1, REPLAY, rewound",
+        "4, 1, ABORT, aborted",
+        "4, 1, COMMIT, committing",
+        "4, 2, REPLAY, replayed aborted",
+        "4, 2, COMMIT, aborted committing"
     })
-    void recoveredCoordinatorAdoptsTheLaterStepOfAShard(long id, String step, String expectedStates) {
-        bootstrapLevel3Cluster();
+    void recoveredCoordinatorAdoptsTheLaterStepOfAShard(int level, long id, String step, String expectedStates) {
+        bootstrapClusterAtLevel(level);
         submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
         endAllSteps();
         UndoDirective lost = UndoDirective.newBuilder()
@@ -772,7 +777,7 @@ class CommandsTest extends CommandsFixture {
 
     @Test
     void adoptedCommitsAreRepeatedInOrder() {
-        bootstrapLevel3Cluster();
+        bootstrapClusterAtLevel(3);
         UndoDirective.Builder commit = UndoDirective.newBuilder().setStep(UndoStep.UNDO_STEP_COMMIT);
         CatchUpStatus status = CatchUpStatus.newBuilder()
                 .addUndos(commit.setUndo(1))
@@ -790,7 +795,7 @@ class CommandsTest extends CommandsFixture {
 
     @Test
     void laterAdoptedCommitWaitsForTheRetryOfAFailedOne() {
-        bootstrapLevel3Cluster();
+        bootstrapClusterAtLevel(3);
         adoptDirectives(createLostCommit(1), createLostCommit(2));
         endPendingStep(BLOCKED);
 
@@ -832,7 +837,7 @@ class CommandsTest extends CommandsFixture {
 
     @Test
     void adoptedCommitReplacesAnUnfinishedVerification() {
-        bootstrapLevel3Cluster();
+        bootstrapClusterAtLevel(3);
         runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
         submit(createChange(UNDO_ACTION_VERIFY));
         adoptDirectives(createLostCommit(2).setSequence(timeMs + 50));
@@ -855,7 +860,7 @@ class CommandsTest extends CommandsFixture {
     @ParameterizedTest
     @CsvSource({"1", "20000"})
     void abortByAnAdoptionIsSentAfterTheAdoptedCommit(long adoptedId) {
-        bootstrapLevel3Cluster();
+        bootstrapClusterAtLevel(3);
         state = state.toBuilder().setNumberFloor(10_000).build();
         long abortedId = submit(createOpening(UNDO_GOAL_MANUAL, START, FILTER_REPAIR));
         adoptDirectives(createLostCommit(adoptedId));
@@ -1086,17 +1091,17 @@ class CommandsTest extends CommandsFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true", "2, false"})
-    void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(long recoveryEpoch, boolean isPaused) {
-        bootstrapLevel3Cluster();
+    @CsvSource({"3, 0, 1, true", "3, 0, 2, false", "4, 1, 1, true", "4, 1, 2, false"})
+    void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(int level, long requestedId, long recoveryEpoch, boolean isPaused) {
+        bootstrapClusterAtLevel(level);
         Command.Builder adoption = Command.newBuilder()
                 .setAdoptFromShard(
                         CatchUpStatus.newBuilder().addUndos(createLostCommit(1)).addUndos(createLostCommit(2)));
         submit(adoption.setRecoveryEpoch(1));
         submit(Command.newBuilder()
                 .setChangeUndo(
-                        ChangeUndo.newBuilder().setAction(UNDO_ACTION_COMMIT).addSkippedAddresses("a@example.com")));
-        submit(createChange(UNDO_ACTION_PAUSE));
+                        ChangeUndo.newBuilder().setUndo(requestedId).setAction(UNDO_ACTION_COMMIT).addSkippedAddresses("a@example.com")));
+        submit(Command.newBuilder().setChangeUndo(ChangeUndo.newBuilder().setUndo(requestedId).setAction(UNDO_ACTION_PAUSE)));
 
         submit(adoption.setRecoveryEpoch(recoveryEpoch));
 

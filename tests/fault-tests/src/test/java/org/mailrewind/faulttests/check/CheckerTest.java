@@ -238,6 +238,22 @@ class CheckerTest {
         assertThat(checkFollowUps("INBOX", 140).isEmpty()).isEqualTo(hasRemainingCopy);
     }
 
+    /** One cutover returns the marked message to INBOX, and the next puts it back into Archive with a new UID. */
+    @ParameterizedTest
+    @CsvSource({"37, true, false", "65, true, true", "75, false, true"})
+    void expungeAfterTwoCutoversMustRemoveOnlyTheCurrentUid(long listingStart, boolean mayStay, boolean mayBeRemoved) {
+        moveOutOfJunk();
+        addWrite(Write.Verb.ADD_FLAG, "\\Deleted", 34, Outcome.ACKNOWLEDGED);
+        addUndo(40, new Repair(Repair.Kind.FULL));
+        addUndo(60, new Repair(Repair.Kind.FULL));
+        addWrite(Write.Verb.EXPUNGE, "", 80, Outcome.ACKNOWLEDGED);
+        List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
+        Interval listing = toInterval(listingStart, listingStart + 1);
+        writes.add(writes.removeLast().withSource(new Write.Source("Archive", listing, Write.BodyState.NOT_FETCHED_ALONE)));
+        assertThat(isStateAccepted("Archive", 90, toMessage(3, "gen5", "\\Deleted"))).isEqualTo(mayStay);
+        assertThat(isStateAccepted("Archive", 90)).isEqualTo(mayBeRemoved);
+    }
+
     @Test
     void removalOfPossiblyOpenedMailMayHold() {
         moveOutOfJunk();
