@@ -25,9 +25,9 @@ import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.ReplicaReport;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Commands;
+import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.mailrewind.model.FeatureLevel;
 
 /** The leader's failure detector. It turns heartbeats into topology changes, one logged update at a time. */
 final class NodeMonitor {

@@ -169,13 +169,19 @@ class CoordinatorTest {
                 released.toBuilder().setSievePort(4190).setSocketmapPort(2525).build();
 
         coordinator
-                .handleHeartbeat(NodeReport.newBuilder().setDescription(reported).build())
+                .handleHeartbeat(
+                        NodeReport.newBuilder().setDescription(reported).build())
                 .join();
         while (coordinator.getStateMachine().getState().getTopology().getNodesCount() == NODES.size()) {
             Thread.sleep(10);
         }
 
-        assertThat(coordinator.getStateMachine().getState().getTopology().getNodes(NODES.size()).getDescription())
+        assertThat(coordinator
+                        .getStateMachine()
+                        .getState()
+                        .getTopology()
+                        .getNodes(NODES.size())
+                        .getDescription())
                 .isEqualTo(level == 4 ? reported : released);
     }
 

@@ -21,7 +21,6 @@ import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
-import org.mailrewind.model.FeatureLevel;
 
 /** Applies commands to a coordinator state, 100 ms apart. */
 abstract class CommandsFixture {

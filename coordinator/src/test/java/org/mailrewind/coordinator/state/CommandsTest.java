@@ -1092,16 +1092,20 @@ class CommandsTest extends CommandsFixture {
 
     @ParameterizedTest
     @CsvSource({"3, 0, 1, true", "3, 0, 2, false", "4, 1, 1, true", "4, 1, 2, false"})
-    void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(int level, long requestedId, long recoveryEpoch, boolean isPaused) {
+    void repeatedAdoptionKeepsSkipsAndEndsOnlyAPauseFromBeforeTheRecovery(
+            int level, long requestedId, long recoveryEpoch, boolean isPaused) {
         bootstrapClusterAtLevel(level);
         Command.Builder adoption = Command.newBuilder()
                 .setAdoptFromShard(
                         CatchUpStatus.newBuilder().addUndos(createLostCommit(1)).addUndos(createLostCommit(2)));
         submit(adoption.setRecoveryEpoch(1));
         submit(Command.newBuilder()
-                .setChangeUndo(
-                        ChangeUndo.newBuilder().setUndo(requestedId).setAction(UNDO_ACTION_COMMIT).addSkippedAddresses("a@example.com")));
-        submit(Command.newBuilder().setChangeUndo(ChangeUndo.newBuilder().setUndo(requestedId).setAction(UNDO_ACTION_PAUSE)));
+                .setChangeUndo(ChangeUndo.newBuilder()
+                        .setUndo(requestedId)
+                        .setAction(UNDO_ACTION_COMMIT)
+                        .addSkippedAddresses("a@example.com")));
+        submit(Command.newBuilder()
+                .setChangeUndo(ChangeUndo.newBuilder().setUndo(requestedId).setAction(UNDO_ACTION_PAUSE)));
 
         submit(adoption.setRecoveryEpoch(recoveryEpoch));
 

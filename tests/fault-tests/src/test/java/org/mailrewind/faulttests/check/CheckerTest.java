@@ -249,8 +249,10 @@ class CheckerTest {
         addWrite(Write.Verb.EXPUNGE, "", 80, Outcome.ACKNOWLEDGED);
         List<Write> writes = mailbox.emailsBySubject().get(SUBJECT).writes();
         Interval listing = toInterval(listingStart, listingStart + 1);
-        writes.add(writes.removeLast().withSource(new Write.Source("Archive", listing, Write.BodyState.NOT_FETCHED_ALONE)));
-        assertThat(isStateAccepted("Archive", 90, toMessage(3, "gen5", "\\Deleted"))).isEqualTo(mayStay);
+        writes.add(writes.removeLast()
+                .withSource(new Write.Source("Archive", listing, Write.BodyState.NOT_FETCHED_ALONE)));
+        assertThat(isStateAccepted("Archive", 90, toMessage(3, "gen5", "\\Deleted")))
+                .isEqualTo(mayStay);
         assertThat(isStateAccepted("Archive", 90)).isEqualTo(mayBeRemoved);
     }
 
