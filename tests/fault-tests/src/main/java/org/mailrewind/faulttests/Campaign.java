@@ -48,6 +48,7 @@ final class Campaign {
     private final AdminClient admin;
     private final @Nullable FaultInjector injector;
     private final @Nullable InetSocketAddress relayAddress;
+    private final @Nullable BackupDrill backupDrill;
     private final List<Checker> checkers;
     private final Duration phaseDuration;
     private final Random random;
@@ -61,6 +62,7 @@ final class Campaign {
             AdminClient admin,
             @Nullable FaultInjector injector,
             @Nullable InetSocketAddress relayAddress,
+            @Nullable BackupDrill backupDrill,
             List<Checker> checkers,
             Duration phaseDuration,
             Random random,
@@ -69,6 +71,7 @@ final class Campaign {
         this.admin = admin;
         this.injector = injector;
         this.relayAddress = relayAddress;
+        this.backupDrill = backupDrill;
         this.checkers = checkers;
         this.phaseDuration = phaseDuration;
         this.random = random;
@@ -105,7 +108,7 @@ final class Campaign {
                     injector,
                     workload,
                     incidents,
-                    mailboxSet.getBusiest().address(),
+                    mailboxSet,
                     phaseDuration,
                     random,
                     report);
@@ -113,6 +116,9 @@ final class Campaign {
             workload.start(admin, largeMailboxEmailCount);
             workload.waitUntilServing();
             Waits.sleep(WARMUP);
+            if (backupDrill != null) {
+                backupDrill.startCopying();
+            }
             for (UndoPlan plan : plans) {
                 if (!report.hasViolations()) {
                     runUndo(operator, requests, plan, rewindPoints.get(random.nextInt(2)), round);
@@ -124,6 +130,9 @@ final class Campaign {
                     String id = round.timelines().undos().getLast().id();
                     reportViolation(name, () -> operator.verifyUndo(id, 1));
                 }
+            }
+            if (backupDrill != null) {
+                reportViolation(name, backupDrill::stopCopying);
             }
             reportViolation(name, workload::stop);
             if (forwarding != null) {
@@ -140,6 +149,9 @@ final class Campaign {
             if (lastUndo.commit() != null && !report.hasViolations()) {
                 operator.verifyUndo(lastUndo.id(), mailboxes.size());
             }
+        }
+        if (backupDrill != null) {
+            checkRestores(backupDrill, round);
         }
         if (previousRound != null) {
             try (Workload reader = new Workload(previousRound.mailboxes(), frontends, random.nextLong())) {
@@ -171,7 +183,7 @@ final class Campaign {
                     request.rewind().get("to"));
             UndoHistory undo = operator.runUndo(plan, request);
             round.timelines().undos().add(undo);
-            report.countUndo(undo, plan.revised());
+            report.countUndo(undo, plan);
         } catch (ViolationException e) {
             report.addViolation("an undo to " + rewindPoint, e.toViolation());
             Interval unfinished = new Interval(startNanos, Long.MAX_VALUE);
@@ -192,7 +204,15 @@ final class Campaign {
         }
     }
 
-    private List<Violation> checkMailbox(MailboxHistory mailbox, Round round) {
+    private void checkRestores(BackupDrill drill, Round round) throws IOException {
+        // The login to these depends on the recovery point.
+        List<MailboxHistory> mailboxes = new ArrayList<>(round.mailboxes().listAll());
+        mailboxes.remove(round.mailboxes().deleted());
+        mailboxes.removeAll(round.mailboxes().reconfigured());
+        drill.checkRestores(mailboxes, restored -> checkMailboxes(restored, round, Checker.CONTENTS));
+    }
+
+    private static List<Violation> checkMailbox(MailboxHistory mailbox, Round round, List<Checker> checkers) {
         List<Violation> violations = new ArrayList<>();
         Timelines timelines = round.timelines().restrictTo(mailbox.address());
         checkers.forEach(checker -> checker.check(mailbox, timelines, violations::add));
@@ -200,9 +220,12 @@ final class Campaign {
     }
 
     private void checkRound(Round round) throws IOException {
-        List<MailboxHistory> mailboxes = round.mailboxes().listAll();
+        checkMailboxes(round.mailboxes().listAll(), round, checkers);
+    }
+
+    private void checkMailboxes(List<MailboxHistory> mailboxes, Round round, List<Checker> checkers) throws IOException {
         List<CompletableFuture<List<Violation>>> results = mailboxes.stream()
-                .map(mailbox -> CompletableFuture.supplyAsync(() -> checkMailbox(mailbox, round)))
+                .map(mailbox -> CompletableFuture.supplyAsync(() -> checkMailbox(mailbox, round, checkers)))
                 .toList();
         for (int index = 0; index < mailboxes.size(); index++) {
             MailboxHistory mailbox = mailboxes.get(index);

@@ -74,7 +74,7 @@ public final class FaultTestCommand {
     @Command(name = "suite", description = "Run the fixed fault suite on a new cluster.")
     int runSuite() throws IOException {
         return reportRun(() -> {
-            Campaign campaign = createSandboxCampaign(3, Checker.SAFETY);
+            Campaign campaign = createSandboxCampaign(launcher, 3, false, Checker.SAFETY);
             campaign.runRound(UndoPlan.listFaultSuite(), backgroundMailboxCount, 0);
             if (!report.hasViolations()) {
                 campaign.runRound(UndoPlan.listRepairSuite(), backgroundMailboxCount, 0);
@@ -87,7 +87,7 @@ public final class FaultTestCommand {
             description = "Interrupt and delay operators' commands, and run them with a wrong clock, on a new cluster.")
     int runControlScenarios() throws IOException {
         return reportRun(() -> {
-            Sandbox sandbox = new Sandbox(launcher, launcher, outputDirectory, 3);
+            Sandbox sandbox = new Sandbox(launcher, launcher, outputDirectory, 3, false);
             new ControlScenarios(sandbox, new AdminClient(launcher, sandbox.getClientFile()), report).runAll();
         });
     }
@@ -105,7 +105,7 @@ public final class FaultTestCommand {
                                     "The first undo's phase in which to upgrade: one of ${COMPLETION-CANDIDATES}, where IDLE follows its commit. Default: committing.")
                     UndoPlan.Phase phase)
             throws IOException {
-        return reportRun(() -> createSandboxCampaign(previousLauncher, 3, Checker.SAFETY)
+        return reportRun(() -> createSandboxCampaign(previousLauncher, 3, false, Checker.SAFETY)
                 .runRound(
                         UndoPlan.listUpgradeSuite(phase, new Random(seed)),
                         backgroundMailboxCount,
@@ -122,16 +122,48 @@ public final class FaultTestCommand {
             @Option(names = "--storage-nodes", defaultValue = "3", description = "Default: 3.") int storageNodeCount,
             @Option(names = "--faults", split = ",", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
                     @Nullable
-                    List<FaultKind> kinds)
+                    List<FaultKind> kinds,
+            @Option(
+                            names = "--partial-commits",
+                            description =
+                                    "Commit in stages or, with four storage nodes or more, while some shards are stopped.")
+                    boolean hasPartialCommits,
+            @Option(names = "--backup", description = "Back the cluster up, and check three restores after each round.")
+                    boolean hasBackup)
             throws IOException {
         List<FaultKind> enabledKinds = kinds == null ? List.of(FaultKind.values()) : kinds;
         List<Checker> checkers = new ArrayList<>(Checker.SAFETY);
         checkers.add(new AvailabilityChecker());
         Random schedule = new Random(seed);
         return reportRun(() -> repeatRounds(
-                createSandboxCampaign(storageNodeCount, checkers),
+                createSandboxCampaign(launcher, storageNodeCount, hasBackup, checkers),
                 minutes,
-                () -> UndoPlan.drawRound(enabledKinds, schedule)));
+                () -> UndoPlan.drawRound(enabledKinds, schedule).stream()
+                        .map(plan -> hasPartialCommits ? plan.drawCommitMode(storageNodeCount > 3, schedule) : plan)
+                        .toList()));
+    }
+
+    @Command(
+            name = "overlap",
+            description = "Run overlapping undos, users' scripts and a backup under random faults, on a new cluster.")
+    int runOverlappingUndos(
+            @Option(names = "--rounds", defaultValue = "3", description = "Each takes about 4 minutes. Default: 3.")
+                    int roundCount,
+            @Option(names = "--storage-nodes", defaultValue = "3", description = "Default: 3.") int storageNodeCount,
+            @Option(names = "--faults", split = ",", description = "As for `campaign`.") @Nullable
+                    List<FaultKind> kinds)
+            throws IOException {
+        return reportRun(() -> {
+            Sandbox sandbox = new Sandbox(launcher, launcher, outputDirectory, storageNodeCount, true);
+            AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
+            Random random = new Random(seed);
+            FaultInjector injector = createInjector(sandbox, admin, random);
+            OverlapCampaign campaign =
+                    new OverlapCampaign(admin, injector, createBackupDrill(admin), random, report, outputDirectory);
+            for (int number = 1; number <= roundCount && !report.hasViolations(); number++) {
+                campaign.runRound("round" + number, kinds == null ? List.of(FaultKind.values()) : kinds);
+            }
+        });
     }
 
     @Command(
@@ -159,6 +191,7 @@ public final class FaultTestCommand {
                         admin,
                         null,
                         null,
+                        null,
                         Checker.SAFETY,
                         Duration.ofSeconds(pauseSeconds),
                         new Random(seed),
@@ -178,22 +211,28 @@ public final class FaultTestCommand {
         new OutageProbe(new AdminClient(launcher, cluster)).measureOutages(Duration.ofMinutes(minutes));
     }
 
-    private Campaign createSandboxCampaign(int storageNodeCount, List<Checker> checkers) throws IOException {
-        return createSandboxCampaign(launcher, storageNodeCount, checkers);
+    private BackupDrill createBackupDrill(AdminClient admin) {
+        return new BackupDrill(launcher, admin, new Random(seed), report, outputDirectory);
     }
 
-    private Campaign createSandboxCampaign(Path initialLauncher, int storageNodeCount, List<Checker> checkers)
+    private Campaign createSandboxCampaign(Path initialLauncher, int storageNodeCount, boolean hasBackup, List<Checker> checkers)
             throws IOException {
-        Sandbox sandbox = new Sandbox(initialLauncher, launcher, outputDirectory, storageNodeCount);
+        Sandbox sandbox = new Sandbox(initialLauncher, launcher, outputDirectory, storageNodeCount, hasBackup);
         AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
         Random random = new Random(seed);
+        FaultInjector injector = createInjector(sandbox, admin, random);
+        return new Campaign(
+                admin, injector, sandbox.getRelayAddress(), hasBackup ? createBackupDrill(admin) : null, checkers, Duration.ZERO, random, report, outputDirectory);
+    }
+
+    /** Returns when the new cluster serves. */
+    private static FaultInjector createInjector(Sandbox sandbox, AdminClient admin, Random random) {
         FaultInjector injector = new FaultInjector(sandbox, admin, new Random(random.nextLong()));
         injector.waitUntilHealthy();
         Waits.waitUntil(
                 "the front-ends to register",
                 () -> admin.listFrontends().size() == sandbox.getFrontends().size());
-        return new Campaign(
-                admin, injector, sandbox.getRelayAddress(), checkers, Duration.ZERO, random, report, outputDirectory);
+        return injector;
     }
 
     private void repeatRounds(Campaign campaign, int minutes, Supplier<List<UndoPlan>> plans) throws IOException {

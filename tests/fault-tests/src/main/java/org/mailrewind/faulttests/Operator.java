@@ -1,5 +1,11 @@
 package org.mailrewind.faulttests;
 
+import org.mailrewind.faulttests.workload.MailboxSet;
+import org.mailrewind.faulttests.history.MailboxHistory;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.io.Closeable;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -40,13 +46,19 @@ import org.slf4j.LoggerFactory;
 final class Operator {
     private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
     private static final int MAX_INJECTION_DELAY_MILLIS = 40;
+    private static final int STAGE_PERCENT = 50;
+    private static final List<String> SCOPE_FIELDS = List.of("domains", "mailboxes");
+
+    /** The time in which clients read and write while only some mailboxes are committed. */
+    private static final Duration PARTIAL_COMMIT_DURATION = Duration.ofSeconds(2);
+
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(15);
 
     private final AdminClient admin;
     private final @Nullable FaultInjector injector;
     private final Workload workload;
     private final Incidents incidents;
-    private final String busiestMailbox;
+    private final MailboxSet mailboxes;
     private final Duration phaseDuration;
     private final Random random;
     private final Report report;
@@ -62,7 +74,7 @@ final class Operator {
             @Nullable FaultInjector injector,
             Workload workload,
             Incidents incidents,
-            String busiestMailbox,
+            MailboxSet mailboxes,
             Duration phaseDuration,
             Random random,
             Report report) {
@@ -70,7 +82,7 @@ final class Operator {
         this.injector = injector;
         this.workload = workload;
         this.incidents = incidents;
-        this.busiestMailbox = busiestMailbox;
+        this.mailboxes = mailboxes;
         this.phaseDuration = phaseDuration;
         this.random = random;
         this.report = report;
@@ -92,9 +104,14 @@ final class Operator {
     }
 
     UndoHistory runUndo(UndoPlan plan, UndoRequest request) throws IOException {
-        UndoHistory undo = plan.ending() == UndoPlan.Ending.KILLED_COMMAND
-                ? runKilledCommand(plan, request)
-                : runSteps(plan, request);
+        UndoHistory undo;
+        if (plan.ending() == UndoPlan.Ending.KILLED_COMMAND) {
+            undo = runKilledCommand(plan, request);
+        } else if (plan.commitMode() == UndoPlan.CommitMode.WITHOUT_STOPPED_SHARDS) {
+            undo = runWithoutStoppedShards(plan, request);
+        } else {
+            undo = runSteps(plan, request);
+        }
         if (plan.kind() == Repair.Kind.REVERT) {
             incidents.markReverted();
         } else if (plan.kind() == Repair.Kind.FULL && undo.commit() != null) {
@@ -140,7 +157,11 @@ final class Operator {
     private UndoHistory runSteps(UndoPlan plan, UndoRequest request) throws IOException {
         int generation = request.generation();
         long startNanos = System.nanoTime();
-        String id = sendStep("/undo/rewind", request.rewind()).required("id").asText();
+        Map<String, ?> rewind = new HashMap<>(request.rewind());
+        if (plan.commitMode() == UndoPlan.CommitMode.ABORTED_AFTER_STAGE) {
+            SCOPE_FIELDS.forEach(rewind::remove);
+        }
+        String id = sendStep("/undo/rewind", rewind).required("id").asText();
         waitForState(id, "rewound");
         Long replacedRevision = null;
         if (plan.revised()) {
@@ -186,24 +207,137 @@ final class Operator {
                     id, generation, Interval.endNow(startNanos), null, false, request.expectedRepair(), rulesVersion);
         }
         long revision = admin.get("/undo?id=" + id).required("repair_revision").asLong();
-        AtomicLong commitStartNanos = new AtomicLong();
-        runPhase(
-                plan,
-                UndoPlan.Phase.COMMITTING,
-                () -> {
-                    commitStartNanos.set(System.nanoTime());
-                    sendStep("/undo/commit", Map.of("repair_revision", revision));
-                },
-                () -> waitForState(id, "committed"));
+        Map<String, Interval> commitsByAddress = new HashMap<>();
+        Interval commit = switch (plan.commitMode()) {
+            case STAGED -> commitInStages(plan, id, revision, commitsByAddress);
+            case ABORTED_AFTER_STAGE -> abortAfterStage(plan, request, id, revision);
+            default -> runCommit(plan, id, Map.of("repair_revision", revision), "committed");
+        };
         boolean faultFree = injector != null && plan.faults().isEmpty();
         return new UndoHistory(
                 id,
                 generation,
                 Interval.endNow(startNanos),
-                Interval.endNow(commitStartNanos.get()),
+                commit,
                 faultFree,
                 request.expectedRepair(),
-                rulesVersion);
+                rulesVersion,
+                commitsByAddress);
+    }
+
+    /** Sends {@code body} as a commit with the plan's fault, and returns the period until {@code finalState}. */
+    private Interval runCommit(UndoPlan plan, String id, Map<String, ?> body, String finalState) throws IOException {
+        AtomicLong startNanos = new AtomicLong();
+        runPhase(
+                plan,
+                UndoPlan.Phase.COMMITTING,
+                () -> {
+                    startNanos.set(System.nanoTime());
+                    sendStep("/undo/commit", body);
+                },
+                () -> waitForState(id, finalState));
+        return Interval.endNow(startNanos.get());
+    }
+
+    private Interval commitStage(UndoPlan plan, String id, long revision, Map<String, ?> stage) throws IOException {
+        Interval commit = runCommit(plan, id, Map.of("repair_revision", revision, "stage", stage), "staged");
+        workload.sampleBackgroundMailboxes();
+        Waits.sleep(PARTIAL_COMMIT_DURATION);
+        return commit;
+    }
+
+    /** Returns the period of all stages, and puts each mailbox's part of it into {@code commitsByAddress}. */
+    private Interval commitInStages(UndoPlan plan, String id, long revision, Map<String, Interval> commitsByAddress)
+            throws IOException {
+        String busiest = mailboxes.getBusiest().address();
+        String domain = busiest.substring(busiest.indexOf('@') + 1);
+        Interval firstStage = commitStage(plan, id, revision, Map.of("domains", List.of(domain)));
+        Interval secondStage = commitStage(plan, id, revision, Map.of("percent", STAGE_PERCENT));
+        sendStep("/undo/commit", Map.of("repair_revision", revision));
+        waitForState(id, "committed");
+        Interval laterStages = Interval.endNow(secondStage.startNanos());
+        for (MailboxHistory mailbox : mailboxes.listAll()) {
+            commitsByAddress.put(mailbox.address(), mailbox.address().endsWith("@" + domain) ? firstStage : laterStages);
+        }
+        return Interval.endNow(firstStage.startNanos());
+    }
+
+    private Interval abortAfterStage(UndoPlan plan, UndoRequest request, String id, long revision) throws IOException {
+        Map<String, ?> scope = new HashMap<>(request.rewind());
+        scope.keySet().retainAll(SCOPE_FIELDS);
+        Interval stage = commitStage(plan, id, revision, scope);
+        sendStep("/undo/abort", Map.of());
+        waitForState(id, "committed");
+        return Interval.endNow(stage.startNanos());
+    }
+
+    /** The mailboxes of the running shards must be committed before the others return. */
+    private UndoHistory runWithoutStoppedShards(UndoPlan plan, UndoRequest request) throws IOException {
+        Map<String, Integer> shardsByAddress = new HashMap<>();
+        for (MailboxHistory mailbox : mailboxes.interactive()) {
+            shardsByAddress.put(
+                    mailbox.address(),
+                    admin.get("/mailboxes/" + mailbox.address()).required("shard").asInt());
+        }
+        long startNanos = System.nanoTime();
+        rulesVersion = admin.getFeatureLevel();
+        AtomicReference<String> id = new AtomicReference<>("");
+        Map<String, Object> rewind = new HashMap<>(request.rewind());
+        rewind.put("allow_unavailable", true);
+        List<Runnable> steps = new ArrayList<>(List.of(
+                () -> id.set(sendStep("/undo/rewind", rewind).required("id").asText()),
+                () -> waitForState(id.get(), "rewound")));
+        for (Map<String, ?> repair : plan.revised() ? List.of(request.replacedRepair(), request.repair()) : List.of(request.repair())) {
+            steps.add(() -> setRepair(id.get(), repair));
+            steps.add(() -> sendStep("/undo/replay", Map.of()));
+            steps.add(() -> waitForState(id.get(), "replayed"));
+        }
+        int stopIndex = random.nextInt(steps.size() + 1);
+        steps.subList(0, stopIndex).forEach(Runnable::run);
+        long commitStartNanos;
+        Map<String, Interval> commitsByAddress = new HashMap<>();
+        try (Closeable _ = requireNonNull(injector).stopShards()) {
+            report.countFault("STOPPED_SHARDS", "TWO_NODES", "before_commit");
+            steps.subList(stopIndex, steps.size()).forEach(Runnable::run);
+            long revision = admin.get("/undo?id=" + id.get()).required("repair_revision").asLong();
+            commitStartNanos = System.nanoTime();
+            sendStep("/undo/commit", Map.of("repair_revision", revision));
+            Set<Integer> stoppedShards = waitForRunningShards(id.get());
+            Interval commit = Interval.endNow(commitStartNanos);
+            shardsByAddress.forEach((address, shard) -> {
+                if (!stoppedShards.contains(shard)) {
+                    commitsByAddress.put(address, commit);
+                }
+            });
+            Waits.sleep(PARTIAL_COMMIT_DURATION);
+        }
+        waitForState(id.get(), "committed");
+        workload.waitUntilServing();
+        return new UndoHistory(
+                id.get(),
+                request.generation(),
+                Interval.endNow(startNanos),
+                Interval.endNow(commitStartNanos),
+                false,
+                request.expectedRepair(),
+                rulesVersion,
+                commitsByAddress);
+    }
+
+    /** Waits until every shard has committed or is listed as blocked, and returns the blocked ones. */
+    private Set<Integer> waitForRunningShards(String id) {
+        Set<Integer> blockedShards = new TreeSet<>();
+        Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, "the commit of " + id + " on the running shards", () -> {
+            JsonNode status = admin.get("/undo?id=" + id);
+            blockedShards.clear();
+            status.required("blocked_shards").forEach(shard -> blockedShards.add(shard.asInt()));
+            if (status.required("shards_done").asInt() + blockedShards.size() < status.required("shards_total").asInt()) {
+                throw new IOException(((ObjectNode) status).without("repair").toString());
+            }
+            return true;
+        });
+        LOG.info("Undo {} is committed except on the shards {}", id, blockedShards);
+        return blockedShards;
     }
 
     /** Has the cluster replay the last committed undo again and compare the result with the mailboxes. */
@@ -320,7 +454,7 @@ final class Operator {
     }
 
     private @Nullable Node prepareFault(@Nullable Fault fault) throws IOException {
-        return fault == null ? null : requireNonNull(injector).prepareFault(fault, busiestMailbox);
+        return fault == null ? null : requireNonNull(injector).prepareFault(fault, mailboxes.getBusiest().address());
     }
 
     private void injectFault(Fault fault, Node node, String state) throws IOException {

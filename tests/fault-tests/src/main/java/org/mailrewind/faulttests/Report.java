@@ -36,10 +36,15 @@ final class Report {
         addCount("follower_mailboxes", undoState, count);
     }
 
-    void countUndo(UndoHistory undo, boolean revised) {
+    void countUndo(UndoHistory undo, UndoPlan plan) {
+        addCount("undos_by_commit_mode", plan.commitMode().name(), 1);
         addCount("undos_by_kind", undo.repair().kind().name(), 1);
-        addCount("totals", "undos_revised", revised ? 1 : 0);
+        addCount("totals", "undos_revised", plan.revised() ? 1 : 0);
         addCount("totals", undo.commit() == null ? "undos_aborted" : "undos_committed", 1);
+    }
+
+    void addTotal(String name, long count) {
+        addCount("totals", name, count);
     }
 
     void countTraffic(MailboxHistory mailbox) {

@@ -17,7 +17,7 @@ import org.mailrewind.faulttests.history.Repair;
  * @param ending what follows the replay; {@code COMMIT} unless {@code kind} is {@code FULL}
  * @param revised whether another repair is replayed first
  */
-record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boolean revised) {
+record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boolean revised, CommitMode commitMode) {
     private static final UndoPlan FAULT_FREE = new UndoPlan(Map.of(), Ending.COMMIT);
     private static final int DRAWN_FULL_UNDO_COUNT = 2;
     private static final List<Repair.Kind> PARTIAL_KINDS =
@@ -25,6 +25,35 @@ record UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boole
 
     UndoPlan(Map<Phase, Fault> faults, Ending ending) {
         this(faults, ending, Repair.Kind.FULL, false);
+    }
+
+    UndoPlan(Map<Phase, Fault> faults, Ending ending, Repair.Kind kind, boolean revised) {
+        this(faults, ending, kind, revised, CommitMode.WHOLE);
+    }
+
+    enum CommitMode {
+        WHOLE,
+        /** One domain, then half of the mailboxes, then the rest. */
+        STAGED,
+        /** Only for {@code SCOPED}: the undo has no scope, commits that scope as a stage and is then aborted. */
+        ABORTED_AFTER_STAGE,
+        /** Some shards stop before the rewind, the replay or the commit, and return when the others have committed. */
+        WITHOUT_STOPPED_SHARDS
+    }
+
+    /** Returns this plan with a random partial commit, if it has faults and commits in steps. */
+    UndoPlan drawCommitMode(boolean canStopShards, Random random) {
+        if (faults.isEmpty() || ending != Ending.COMMIT) {
+            return this;
+        }
+        if (canStopShards && random.nextBoolean()) {
+            // Any further fault would wait for a healthy cluster.
+            Map<Phase, Fault> earlierFaults = new EnumMap<>(faults);
+            earlierFaults.keySet().retainAll(List.of(Phase.IDLE));
+            return new UndoPlan(earlierFaults, ending, kind, revised, CommitMode.WITHOUT_STOPPED_SHARDS);
+        }
+        boolean aborts = kind == Repair.Kind.SCOPED && random.nextInt(3) > 0;
+        return new UndoPlan(faults, ending, kind, revised, aborts ? CommitMode.ABORTED_AFTER_STAGE : CommitMode.STAGED);
     }
 
     /** {@code IDLE} is the time before the rewind. The others are the states of {@code undo status}. */

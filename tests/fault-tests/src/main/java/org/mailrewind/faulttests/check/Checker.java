@@ -20,5 +20,14 @@ public interface Checker {
             new FollowUpChecker(),
             new BounceChecker());
 
+    /** The checkers of a restored cluster, which has other UIDs. */
+    List<Checker> CONTENTS =
+            List.of(new MessageStateChecker(), new FolderChecker(), new IdentityChecker(), new NoticeChecker());
+
+    Checker IDENTITY = new IdentityChecker();
+
+    /** The checkers that do not depend on the timelines' filters and undos. */
+    List<Checker> IDENTIFIERS = List.of(IDENTITY, new UidChecker(), new BounceChecker());
+
     void check(MailboxHistory mailbox, Timelines timelines, Consumer<Violation> violations);
 }

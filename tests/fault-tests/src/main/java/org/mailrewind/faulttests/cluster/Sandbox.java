@@ -25,12 +25,17 @@ public final class Sandbox {
     /** A second address of the clients' side, for the writes that an undo cancels. */
     public static final String INTRUDER_HOST = "192.0.2.253";
 
+    /** A third address, for a second intruder whose undos overlap those of the first. */
+    public static final String SECOND_INTRUDER_HOST = "192.0.2.252";
+
     static final String BRIDGE = "cluster";
 
     /** TEST-NET-1 (RFC 5737). The namespace has no route to any other network. */
     private static final String NETWORK = "192.0.2.";
 
     private static final Path DIRECTORY = Path.of("/run/fault-tests");
+    public static final Path BACKUP_DIRECTORY = DIRECTORY.resolve("backup");
+    public static final Path BACKUP_KEY_FILE = DIRECTORY.resolve("backup.key");
     private static final int RELAY_PORT = 2525;
     private static final int FRONTEND_COUNT = 2;
     private static final int SHARDS_PER_NODE = 3;
@@ -38,6 +43,7 @@ public final class Sandbox {
     private final Path launcher;
     private final Path logDirectory;
     private final int initialNodeCount;
+    private final boolean hasBackup;
     private final List<Node> storageNodes = new ArrayList<>();
     private final List<Node> frontends = new ArrayList<>();
     private final @Nullable InetSocketAddress relayAddress;
@@ -45,7 +51,7 @@ public final class Sandbox {
     private int lastStorageNumber;
 
     /** Nodes run {@code initialLauncher} until {@link #startUpgraded} switches them to {@code launcher}. */
-    public Sandbox(Path initialLauncher, Path launcher, Path logDirectory, int storageNodeCount) throws IOException {
+    public Sandbox(Path initialLauncher, Path launcher, Path logDirectory, int storageNodeCount, boolean hasBackup) throws IOException {
         if (!System.getenv().containsKey("FAULT_TESTS_SANDBOX")) {
             throw new IllegalStateException("A sandbox needs private namespaces; start it with tests/fault-tests/run");
         }
@@ -53,12 +59,17 @@ public final class Sandbox {
         newNodeLauncher = initialLauncher;
         relayAddress = initialLauncher.equals(launcher) ? new InetSocketAddress(NETWORK + "254", RELAY_PORT) : null;
         this.logDirectory = logDirectory;
+        this.hasBackup = hasBackup;
         initialNodeCount = storageNodeCount;
         Programs.runProgram("ip", "link", "set", "lo", "up");
         Programs.runProgram("ip", "link", "add", "name", BRIDGE, "up", "type", "bridge");
         Programs.runProgram("ip", "address", "add", NETWORK + "254/24", "dev", BRIDGE);
         Programs.runProgram("ip", "address", "add", INTRUDER_HOST + "/24", "dev", BRIDGE);
-        Files.createDirectories(DIRECTORY);
+        Programs.runProgram("ip", "address", "add", SECOND_INTRUDER_HOST + "/24", "dev", BRIDGE);
+        Files.createDirectories(BACKUP_DIRECTORY);
+        if (hasBackup) {
+            Programs.runProgram(launcher, "token", "create", BACKUP_KEY_FILE);
+        }
         Files.writeString(DIRECTORY.resolve("secret"), UUID.randomUUID().toString());
         Files.writeString(DIRECTORY.resolve("token"), UUID.randomUUID().toString());
         StringBuilder client = new StringBuilder("token_file: token\nadmin_urls:\n");
@@ -109,12 +120,14 @@ public final class Sandbox {
     /** Starts one more storage process. Beyond the initial ones, it waits for {@code cluster add-node}. */
     public Node startStorageNode() throws IOException {
         int number = ++lastStorageNumber;
+        String backup =
+                hasBackup ? "backup: {url: \"file://" + BACKUP_DIRECTORY + "\", key_file: " + BACKUP_KEY_FILE + "}\n" : "";
         // Frequent checkpoints make replicas catch up by transfer as well as from the log.
         Node node = startNode("storage" + number, NETWORK + number, """
                 role: storage
                 rpc: {listen: "HOST:7100"}
                 storage: {memory: 256MiB, log_size: 6MiB}
-                """);
+                """ + backup);
         storageNodes.add(node);
         return node;
     }

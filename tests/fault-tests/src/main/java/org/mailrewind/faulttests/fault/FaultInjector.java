@@ -193,6 +193,45 @@ public final class FaultInjector {
         waitUntilHealthy(kind == FaultKind.FULL_DISK || kind == FaultKind.CORRUPT_FILE ? List.of(node) : List.of());
     }
 
+    /**
+     * Kills, freezes or isolates one of the coordinator's hosts and one other storage node, which stops the shards
+     * that have a replica on both. Closing the result removes the cause.
+     */
+    public Closeable stopShards() throws IOException {
+        Map<Boolean, List<Node>> nodesByCoordinator = admin.get("/cluster")
+                .required("nodes")
+                .valueStream()
+                .filter(node -> node.path("role").asText().equals("storage"))
+                .collect(Collectors.partitioningBy(
+                        node -> node.required("coordinator").asBoolean(),
+                        Collectors.mapping(
+                                node -> getStorageNode(node.required("name").asText()), Collectors.toList())));
+        List<Node> nodes = nodesByCoordinator.values().stream().map(this::pickNode).toList();
+        FaultKind kind = List.of(FaultKind.KILL, FaultKind.FREEZE, FaultKind.ISOLATE).get(random.nextInt(3));
+        LOG.info("Fault {} on {}", kind, nodes);
+        for (Node node : nodes) {
+            switch (kind) {
+                case KILL -> node.kill();
+                case FREEZE -> node.sendSignal("STOP");
+                default -> {
+                    dropPackets(sandbox.getNodes(), List.of(node));
+                    dropPackets(List.of(node), listOthers(sandbox.getNodes(), nodes));
+                }
+            }
+        }
+        return () -> {
+            for (Node node : nodes) {
+                if (node.isRunning()) {
+                    node.sendSignal("CONT");
+                } else {
+                    node.start();
+                }
+            }
+            healNetwork();
+            waitUntilHealthy();
+        };
+    }
+
     public Node getStorageNode(String name) {
         return sandbox.getStorageNodes().stream()
                 .filter(node -> node.getName().equals(name))

@@ -24,6 +24,8 @@ public record MailboxHistory(
         Queue<Search> searches,
         Queue<SettingAccess> settingAccesses,
         Queue<Interval> idleDelays) {
+    private static final int LISTING_COUNT_BEFORE_RESTORE = 20;
+
     public MailboxHistory(String address) {
         this(
                 address,
@@ -52,6 +54,27 @@ public record MailboxHistory(
                         bodyChecksum,
                         hasUnansweredAttempt,
                         new CopyOnWriteArrayList<>(List.of(creation))));
+    }
+
+    /**
+     * Returns a record with this one's writes, and with the reads of a restored cluster as if they had been made during
+     * {@code recoveryPoint}. Of its own reads it keeps the last ones before that, whose results the backup must have.
+     */
+    public MailboxHistory combineWithRestored(MailboxHistory restored, Interval recoveryPoint) {
+        MailboxHistory combined = new MailboxHistory(address);
+        combined.emailsBySubject.putAll(emailsBySubject);
+        sortListingsByStart().reversed().stream()
+                .filter(listing -> listing.interval().precedes(recoveryPoint))
+                .limit(LISTING_COUNT_BEFORE_RESTORE)
+                .forEach(combined.listings::add);
+        for (Listing listing : restored.listings) {
+            combined.listings.add(
+                    new Listing(listing.folder(), "the restored cluster", recoveryPoint, 0, 0, true, listing.messages()));
+        }
+        for (FolderList list : restored.folderLists) {
+            combined.folderLists.add(new FolderList("the restored cluster", recoveryPoint, list.names()));
+        }
+        return combined;
     }
 
     public List<Listing> sortListingsByStart() {

@@ -16,8 +16,7 @@ public record Timelines(int initialGeneration, List<UndoHistory> undos, List<Int
         return new Timelines(
                 initialGeneration,
                 undos.stream()
-                        .map(undo ->
-                                undo.repair().unaffectedAddresses().contains(address) ? undo.withoutCommit() : undo)
+                        .map(undo -> undo.restrictTo(address))
                         .toList(),
                 forcedRecoveries);
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.faulttests.history;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     and it ends at {@link Long#MAX_VALUE} if the undo never finished
  * @param faultFree whether the cluster was healthy at the start and no fault was injected
  * @param rulesVersion the version of the undo rules that the cluster had when the replay began
+ * @param commitsByAddress replaces {@code commit} for the mailboxes whose part of it the operator could tell apart
  */
 public record UndoHistory(
         String id,
@@ -18,8 +20,23 @@ public record UndoHistory(
         @Nullable Interval commit,
         boolean faultFree,
         Repair repair,
-        int rulesVersion) {
-    UndoHistory withoutCommit() {
-        return new UndoHistory(id, generation, interval, null, faultFree, repair, rulesVersion);
+        int rulesVersion,
+        Map<String, Interval> commitsByAddress) {
+    public UndoHistory(
+            String id,
+            int generation,
+            Interval interval,
+            @Nullable Interval commit,
+            boolean faultFree,
+            Repair repair,
+            int rulesVersion) {
+        this(id, generation, interval, commit, faultFree, repair, rulesVersion, Map.of());
+    }
+
+    /** Returns this undo as one mailbox has it. It counts as aborted if it must not change that mailbox. */
+    UndoHistory restrictTo(String address) {
+        Interval mailboxCommit =
+                repair.unaffectedAddresses().contains(address) ? null : commitsByAddress.getOrDefault(address, commit);
+        return new UndoHistory(id, generation, interval, mailboxCommit, faultFree, repair, rulesVersion);
     }
 }
