@@ -169,7 +169,7 @@ final class BackupDrill {
             report.addViolation("the restore of " + copy, e.toViolation());
             return List.of();
         } finally {
-            restored.runCommand("cluster", "down");
+            Programs.runProgram(launcher, "cluster", "down", "--cluster", cluster);
             Programs.runProgram("cp", "-a", cluster.resolve("logs"), outputDirectory.resolve("restored-" + copy.directory().getFileName()));
             Programs.runProgram("rm", "-rf", cluster);
         }

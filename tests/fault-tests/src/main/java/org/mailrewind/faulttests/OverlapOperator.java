@@ -170,7 +170,7 @@ final class OverlapOperator {
     /** Rewinds, repairs and replays, and returns the undo's id. */
     private String prepareUndo(Map<String, ?> rewind, Map<String, ?> repair) {
         String id = requireSuccess(admin.post("/undo/rewind", rewind)).required("id").asText();
-        LOG.info("Undo {} rewinds {} for {}", id, rewind, repair);
+        LOG.info("Undo {} has the repair {} and the rewind {}", id, repair, rewind);
         waitForState(id, "rewound");
         runStep(id, "repair", repair, "rewound");
         runStep(id, "replay", Map.of(), "replayed");
