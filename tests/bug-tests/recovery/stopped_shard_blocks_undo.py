@@ -2,10 +2,11 @@
 """A stopped shard blocks the repair of the mailboxes on running shards.
 
 Trigger:  a filter discards mail, and two of five nodes are killed, which stops some shards. One mailbox on a running shard is
-          repaired, and then all with `undo run --allow-unavailable`. With --control, no node is killed.
-Expected: the first undo commits. The second repairs the running shards, lists the others and exits with 1. Those are repaired
+          repaired, and then all with `undo run --allow-unavailable`. With --control, no node is killed. In between,
+          `undo rewind --allow-unavailable` names every mailbox, and that undo is aborted.
+Expected: the first undo commits, and the rewind is accepted. The last undo repairs the running shards, lists the others and exits with 1. Those are repaired
           when they return, the undo verifies, and its revert commits.
-Got:      neither undo begins its replay.
+Got:      no undo begins its replay.
 """
 
 import argparse
@@ -49,6 +50,11 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         run_with_script(cluster, "keep;", "undo", "run", "--yes", "--to", "filter:1", "--mailbox", running_addresses[0], "--filter")
         if not has_invoice(cluster, running_addresses[0]):
             return "the undo of one mailbox has not restored its email"
+        scope = [f"--mailbox={address}" for address in ADDRESSES]
+        exit_status, undo = cluster.run_command("undo", "rewind", "--allow-unavailable", "--to", "filter:1", *scope, check=False)[:2]
+        if list_undo_states(cluster).get("u2") != "rewound":
+            return f"with the shards {stopped_shards} stopped, a scoped `undo rewind` exits with {exit_status}: {undo}"
+        cluster.run_command("undo", "abort", check=False)
         with tempfile.NamedTemporaryFile("w", suffix=".sieve") as script:
             script.write("keep;")
             script.flush()
@@ -62,12 +68,12 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if stopped_shards:
             cluster.start_node(4)
             cluster.start_node(5)
-        if not poll_until(lambda: list_undo_states(cluster)["u2"] == "committed", 90, 1):
+        if not poll_until(lambda: list_undo_states(cluster)["u3"] == "committed", 90, 1):
             return f"90 s after the shards' return, the undo is {cluster.run_command('undo', 'status')}"
         if unrepaired := [address for address in ADDRESSES if not has_invoice(cluster, address)]:
-            return f"u2 is committed, but {unrepaired} are not repaired"
+            return f"u3 is committed, but {unrepaired} are not repaired"
         cluster.run_command("undo", "verify")
-        cluster.run_command("undo", "run", "--yes", "--to", "filter:1", "--revert-undo", "u1", "--revert-undo", "u2")
+        cluster.run_command("undo", "run", "--yes", "--to", "filter:1", "--revert-undo", "u1", "--revert-undo", "u3")
         return None
 
 

@@ -125,7 +125,7 @@ public record FilterRoutes(Backend backend) {
                     ApiException.Code.CONFLICT,
                     "until, to, mailboxes and domains need release 0.2.0 on every node; finish the upgrade first");
         }
-        UndoRoutes.checkScope(backend, test.getScope());
+        UndoRoutes.checkScope(backend, test.getScope(), false);
         if (fields.getBoolean("check_range", false)) {
             OpenUndo.Builder undo = OpenUndo.newBuilder()
                     .setRewindPoint(test.hasRewindPoint() ? test.getRewindPoint() : test.getSince());

@@ -1,5 +1,8 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.client.UnavailableException;
+import java.util.function.Function;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -48,6 +51,7 @@ public record MailboxRoutes(Backend backend) {
 
     private static final int MIN_PAGE_MAILBOX_COUNT = 1_000;
     private static final int MAX_CONCURRENT_LOOKUP_COUNT = 64;
+    private static final Duration OPTIONAL_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_LISTED_CONFLICT_COUNT = 10;
 
     public void register(Router router) {
@@ -85,8 +89,11 @@ public record MailboxRoutes(Backend backend) {
 
     /** Returns a mailbox, deleted or not, or an alias. */
     static Account getAccount(Backend backend, String address) {
-        return findAccount(backend, address)
-                .orElseThrow(() -> new RefusedException(
+        return requireAccount(address, findAccount(backend, address));
+    }
+
+    private static Account requireAccount(String address, Optional<Account> account) {
+        return account.orElseThrow(() -> new RefusedException(
                         FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
                         "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
     }
@@ -96,20 +103,60 @@ public record MailboxRoutes(Backend backend) {
     }
 
     private static CompletableFuture<Optional<Account>> startAccountLookup(Backend backend, String address) {
+        return startAccountLookup(backend, address, Backend.SHARD_TIMEOUT);
+    }
+
+    private static CompletableFuture<Optional<Account>> startAccountLookup(Backend backend, String address, Duration timeout) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
-        return backend.startCall(backend.findShard(address), request, Backend.SHARD_TIMEOUT)
+        return backend.startCall(backend.findShard(address), request, timeout)
                 .thenApply(response -> response.getAccountsList().stream().findFirst());
     }
 
     /** Returns the address of a mailbox, deleted or not, and refuses an alias. */
     static String checkMailbox(Backend backend, String address) {
-        String aliasOf = getAccount(backend, address).getAliasOf();
-        if (!aliasOf.isEmpty()) {
-            throw new RefusedException(
-                    FailureCode.FAILURE_CODE_INVALID_ARGUMENT, address + " is an alias; name its mailbox, " + aliasOf);
-        }
+        checkMailboxes(backend, List.of(address), false);
         return address;
+    }
+
+    /** As {@link #checkMailbox}. With {@code allowsUnavailable}, an address passes if its shard does not answer. */
+    static void checkMailboxes(Backend backend, List<String> addresses, boolean allowsUnavailable) {
+        checkMailboxes(addresses, address -> startAccountLookup(backend, address, getLookupTimeout(allowsUnavailable)), allowsUnavailable);
+    }
+
+    /** Starts every lookup at once, because each waits for a quorum and a request can name 1,000 addresses. */
+    static void checkMailboxes(
+            List<String> addresses,
+            Function<String, CompletableFuture<Optional<Account>>> startLookup,
+            boolean allowsUnavailable) {
+        List<CompletableFuture<Optional<Account>>> lookups = addresses.stream().map(startLookup).toList();
+        for (int index = 0; index < addresses.size(); index++) {
+            String address = addresses.get(index);
+            if (awaitLookup(lookups.get(index), allowsUnavailable)) {
+                String aliasOf = requireAccount(address, lookups.get(index).join()).getAliasOf();
+                if (!aliasOf.isEmpty()) {
+                    throw new RefusedException(
+                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT, address + " is an alias; name its mailbox, " + aliasOf);
+                }
+            }
+        }
+    }
+
+    private static Duration getLookupTimeout(boolean allowsUnavailable) {
+        return allowsUnavailable ? OPTIONAL_LOOKUP_TIMEOUT : Backend.SHARD_TIMEOUT;
+    }
+
+    /** Returns false if {@code lookup} met an unavailable shard and {@code allowsUnavailable}, and throws any other failure. */
+    private static boolean awaitLookup(CompletableFuture<?> lookup, boolean allowsUnavailable) {
+        try {
+            lookup.join();
+            return true;
+        } catch (CompletionException e) {
+            if (allowsUnavailable && e.getCause() instanceof UnavailableException) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** Refuses an alias and a deleted mailbox. */
@@ -120,17 +167,19 @@ public record MailboxRoutes(Backend backend) {
         }
     }
 
-    /** Refuses a domain that has no mailbox, deleted or not. The search ends at the first one. */
-    static void checkDomain(Backend backend, String domain) {
+    /**
+     * Refuses a domain that has no mailbox, deleted or not. The search ends at the first one. With
+     * {@code allowsUnavailable}, the domain passes if a shard does not answer.
+     */
+    static void checkDomain(Backend backend, String domain, boolean allowsUnavailable) {
         ControlRequest request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setDomain(domain))
                 .build();
         CompletableFuture<Account> found = new CompletableFuture<>();
         CompletableFuture<?>[] searches = IntStream.range(0, backend.getShardCount())
-                .mapToObj(shard -> searchMailbox(backend, shard, request.toBuilder(), found))
+                .mapToObj(shard -> searchMailbox(backend, shard, request.toBuilder(), getLookupTimeout(allowsUnavailable), found))
                 .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.anyOf(found, CompletableFuture.allOf(searches)).join();
-        if (!found.isDone()) {
+        if (awaitLookup(CompletableFuture.anyOf(found, CompletableFuture.allOf(searches)), allowsUnavailable) && !found.isDone()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
                     "there is no mailbox in the domain " + domain + "; `mailbox list` shows the mailboxes");
@@ -138,15 +187,15 @@ public record MailboxRoutes(Backend backend) {
     }
 
     private static CompletableFuture<ControlResponse> searchMailbox(
-            Backend backend, int shard, ControlRequest.Builder request, CompletableFuture<Account> found) {
-        return backend.startCall(shard, request, Backend.SHARD_TIMEOUT).thenCompose(page -> {
+            Backend backend, int shard, ControlRequest.Builder request, Duration timeout, CompletableFuture<Account> found) {
+        return backend.startCall(shard, request, timeout).thenCompose(page -> {
             page.getAccountsList().stream()
                     .filter(account -> account.getAliasOf().isEmpty())
                     .findFirst()
                     .ifPresent(found::complete);
             return found.isDone() || page.getNextPage().isEmpty()
                     ? CompletableFuture.completedFuture(page)
-                    : searchMailbox(backend, shard, request.setPage(page.getNextPage()), found);
+                    : searchMailbox(backend, shard, request.setPage(page.getNextPage()), timeout, found);
         });
     }
 

@@ -158,7 +158,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .isPresent()) {
             throw ApiException.invalid("a stage's percentage must be from 1 to 100, not " + percent.get());
         }
-        backend.checkPrecondition(request, () -> checkScope(backend, scope));
+        backend.checkPrecondition(request, () -> checkScope(backend, scope, false));
         return CommitStage.newBuilder()
                 .setScope(scope)
                 .setPercent(percent.map(Long::intValue).orElse(CommitExtents.MAX_PERCENT))
@@ -170,7 +170,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         List<String> skipped = parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text));
         // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
         backend.checkPrecondition(
-                request, () -> skipped.forEach(address -> MailboxRoutes.checkMailbox(backend, address)));
+                request, () -> MailboxRoutes.checkMailboxes(backend, skipped, false));
         boolean allowsUnavailable = fields.getBoolean(ALLOW_UNAVAILABLE, false);
         if (allowsUnavailable) {
             backend.checkUpgradeFinished("step with --allow-unavailable");
@@ -208,7 +208,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 open.getRepair().getSince(),
                 open.getRepair().getUntil());
         backend.checkPrecondition(request, () -> {
-            checkScope(backend, open.getScope());
+            checkScope(backend, open.getScope(), open.getAllowsUnavailable());
             RepairScopes.checkOverlap(backend, open.getRepair(), open.getScope());
             try {
                 checkRetained(open.getRewindPoint(), open.getScope());
@@ -256,9 +256,9 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     }
 
     /** Refuses a mailbox or a domain that does not exist, which would otherwise select nothing without a word. */
-    static void checkScope(Backend backend, UndoScope scope) {
-        scope.getAddressesList().forEach(address -> MailboxRoutes.checkMailbox(backend, address));
-        scope.getDomainsList().forEach(domain -> MailboxRoutes.checkDomain(backend, domain));
+    static void checkScope(Backend backend, UndoScope scope, boolean allowsUnavailable) {
+        MailboxRoutes.checkMailboxes(backend, scope.getAddressesList(), allowsUnavailable);
+        scope.getDomainsList().forEach(domain -> MailboxRoutes.checkDomain(backend, domain, allowsUnavailable));
     }
 
     private void checkTimesUsable(Point... points) {
