@@ -1,11 +1,9 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.client.UnavailableException;
-import java.util.function.Function;
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -16,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -26,6 +25,7 @@ import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -94,8 +94,8 @@ public record MailboxRoutes(Backend backend) {
 
     private static Account requireAccount(String address, Optional<Account> account) {
         return account.orElseThrow(() -> new RefusedException(
-                        FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
-                        "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
+                FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                "there is no mailbox " + address + "; `mailbox list` shows the mailboxes"));
     }
 
     static Optional<Account> findAccount(Backend backend, String address) {
@@ -106,7 +106,8 @@ public record MailboxRoutes(Backend backend) {
         return startAccountLookup(backend, address, Backend.SHARD_TIMEOUT);
     }
 
-    private static CompletableFuture<Optional<Account>> startAccountLookup(Backend backend, String address, Duration timeout) {
+    private static CompletableFuture<Optional<Account>> startAccountLookup(
+            Backend backend, String address, Duration timeout) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
         return backend.startCall(backend.findShard(address), request, timeout)
@@ -121,7 +122,10 @@ public record MailboxRoutes(Backend backend) {
 
     /** As {@link #checkMailbox}. With {@code allowsUnavailable}, an address passes if its shard does not answer. */
     static void checkMailboxes(Backend backend, List<String> addresses, boolean allowsUnavailable) {
-        checkMailboxes(addresses, address -> startAccountLookup(backend, address, getLookupTimeout(allowsUnavailable)), allowsUnavailable);
+        checkMailboxes(
+                addresses,
+                address -> startAccountLookup(backend, address, getLookupTimeout(allowsUnavailable)),
+                allowsUnavailable);
     }
 
     /** Starts every lookup at once, because each waits for a quorum and a request can name 1,000 addresses. */
@@ -129,14 +133,17 @@ public record MailboxRoutes(Backend backend) {
             List<String> addresses,
             Function<String, CompletableFuture<Optional<Account>>> startLookup,
             boolean allowsUnavailable) {
-        List<CompletableFuture<Optional<Account>>> lookups = addresses.stream().map(startLookup).toList();
+        List<CompletableFuture<Optional<Account>>> lookups =
+                addresses.stream().map(startLookup).toList();
         for (int index = 0; index < addresses.size(); index++) {
             String address = addresses.get(index);
             if (awaitLookup(lookups.get(index), allowsUnavailable)) {
-                String aliasOf = requireAccount(address, lookups.get(index).join()).getAliasOf();
+                String aliasOf =
+                        requireAccount(address, lookups.get(index).join()).getAliasOf();
                 if (!aliasOf.isEmpty()) {
                     throw new RefusedException(
-                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT, address + " is an alias; name its mailbox, " + aliasOf);
+                            FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
+                            address + " is an alias; name its mailbox, " + aliasOf);
                 }
             }
         }
@@ -177,9 +184,11 @@ public record MailboxRoutes(Backend backend) {
                 .build();
         CompletableFuture<Account> found = new CompletableFuture<>();
         CompletableFuture<?>[] searches = IntStream.range(0, backend.getShardCount())
-                .mapToObj(shard -> searchMailbox(backend, shard, request.toBuilder(), getLookupTimeout(allowsUnavailable), found))
+                .mapToObj(shard ->
+                        searchMailbox(backend, shard, request.toBuilder(), getLookupTimeout(allowsUnavailable), found))
                 .toArray(CompletableFuture<?>[]::new);
-        if (awaitLookup(CompletableFuture.anyOf(found, CompletableFuture.allOf(searches)), allowsUnavailable) && !found.isDone()) {
+        if (awaitLookup(CompletableFuture.anyOf(found, CompletableFuture.allOf(searches)), allowsUnavailable)
+                && !found.isDone()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
                     "there is no mailbox in the domain " + domain + "; `mailbox list` shows the mailboxes");
@@ -187,7 +196,11 @@ public record MailboxRoutes(Backend backend) {
     }
 
     private static CompletableFuture<ControlResponse> searchMailbox(
-            Backend backend, int shard, ControlRequest.Builder request, Duration timeout, CompletableFuture<Account> found) {
+            Backend backend,
+            int shard,
+            ControlRequest.Builder request,
+            Duration timeout,
+            CompletableFuture<Account> found) {
         return backend.startCall(shard, request, timeout).thenCompose(page -> {
             page.getAccountsList().stream()
                     .filter(account -> account.getAliasOf().isEmpty())

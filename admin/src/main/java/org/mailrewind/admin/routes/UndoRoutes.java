@@ -169,8 +169,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             throws InterruptedException {
         List<String> skipped = parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text));
         // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
-        backend.checkPrecondition(
-                request, () -> MailboxRoutes.checkMailboxes(backend, skipped, false));
+        backend.checkPrecondition(request, () -> MailboxRoutes.checkMailboxes(backend, skipped, false));
         boolean allowsUnavailable = fields.getBoolean(ALLOW_UNAVAILABLE, false);
         if (allowsUnavailable) {
             backend.checkUpgradeFinished("step with --allow-unavailable");

@@ -27,12 +27,14 @@ class MailboxRoutesTest {
             return response;
         };
 
-        assertThatCode(() -> MailboxRoutes.checkMailboxes(ADDRESSES, startLookup, false)).doesNotThrowAnyException();
+        assertThatCode(() -> MailboxRoutes.checkMailboxes(ADDRESSES, startLookup, false))
+                .doesNotThrowAnyException();
     }
 
     @Test
     void addressOnUnavailableShardPassesOnlyIfAllowed() {
-        assertThatCode(() -> MailboxRoutes.checkMailboxes(ADDRESSES, failFirstLookup(MAILBOX), true)).doesNotThrowAnyException();
+        assertThatCode(() -> MailboxRoutes.checkMailboxes(ADDRESSES, failFirstLookup(MAILBOX), true))
+                .doesNotThrowAnyException();
         assertThatThrownBy(() -> MailboxRoutes.checkMailboxes(ADDRESSES, failFirstLookup(MAILBOX), false))
                 .hasCauseInstanceOf(UnavailableException.class);
     }
@@ -43,7 +45,8 @@ class MailboxRoutesTest {
                 .hasMessageContaining("there is no mailbox last@example.com");
     }
 
-    private static Function<String, CompletableFuture<Optional<Account>>> failFirstLookup(Optional<Account> otherResult) {
+    private static Function<String, CompletableFuture<Optional<Account>>> failFirstLookup(
+            Optional<Account> otherResult) {
         return address -> address.equals(ADDRESSES.getFirst())
                 ? CompletableFuture.failedFuture(new UnavailableException("no leader", false))
                 : CompletableFuture.completedFuture(otherResult);

@@ -74,7 +74,8 @@ final class BackupDrill {
         copying = CompletableFuture.runAsync(
                 () -> {
                     while (!isStopping) {
-                        Waits.waitUntil(Promise.BACKUP_IS_RESTORABLE, "`backup create`", () -> copies.add(createCopy()));
+                        Waits.waitUntil(
+                                Promise.BACKUP_IS_RESTORABLE, "`backup create`", () -> copies.add(createCopy()));
                         Waits.sleep(Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS)));
                     }
                 },
@@ -91,11 +92,10 @@ final class BackupDrill {
         report.addTotal("backups_created", copies.size());
         Collections.shuffle(copies, random);
         for (Copy copy : copies.subList(0, Math.min(RESTORE_COUNT, copies.size()))) {
-            if (!report.hasViolations()) {
-                check.checkMailboxes(restoreAndRead(copy, mailboxes));
-                report.addTotal("backups_restored", 1);
-            }
-            if (report.hasViolations()) {
+            long violationCount = report.countViolations();
+            check.checkMailboxes(restoreAndRead(copy, mailboxes));
+            report.addTotal("backups_restored", 1);
+            if (report.countViolations() > violationCount) {
                 Programs.runProgram("cp", "-a", copy.directory(), Sandbox.BACKUP_KEY_FILE, outputDirectory);
                 break;
             }
@@ -148,7 +148,14 @@ final class BackupDrill {
     private List<MailboxHistory> restoreAndRead(Copy copy, List<MailboxHistory> mailboxes) throws IOException {
         Path cluster = COPIES_DIRECTORY.resolve("cluster");
         Programs.runProgram(
-                launcher, "cluster", "up", "--cluster", cluster, "--no-init", "--frontends=1", "--heap=1GiB",
+                launcher,
+                "cluster",
+                "up",
+                "--cluster",
+                cluster,
+                "--no-init",
+                "--frontends=1",
+                "--heap=1GiB",
                 "--storage-nodes=" + (random.nextBoolean() ? 1 : 3),
                 "--set=backup.url=file://" + copy.directory(),
                 "--set=backup.key_file=" + Sandbox.BACKUP_KEY_FILE);
@@ -170,7 +177,11 @@ final class BackupDrill {
             return List.of();
         } finally {
             Programs.runProgram(launcher, "cluster", "down", "--cluster", cluster);
-            Programs.runProgram("cp", "-a", cluster.resolve("logs"), outputDirectory.resolve("restored-" + copy.directory().getFileName()));
+            Programs.runProgram(
+                    "cp",
+                    "-a",
+                    cluster.resolve("logs"),
+                    outputDirectory.resolve("restored-" + copy.directory().getFileName()));
             Programs.runProgram("rm", "-rf", cluster);
         }
     }
@@ -205,14 +216,16 @@ final class BackupDrill {
         Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, "the end of the restored cluster's undos", () -> {
             for (JsonNode id : restored.get("/undo").path("open_undos")) {
                 JsonNode status = restored.get("/undo?wait_ms=1000&id=" + id.asText());
-                if (!status.required("running").asBoolean() && status.required("finished_at").isNull()) {
+                if (!status.required("running").asBoolean()
+                        && status.required("finished_at").isNull()) {
                     LOG.info("Aborting the restored {}, which is {}", id, status.required("state"));
                     restored.post("/undo/abort?id=" + id.asText(), Map.of());
                 }
             }
             JsonNode openIds = restored.get("/undo").path("open_undos");
             if (!openIds.isEmpty()) {
-                throw new IOException(openIds + " are open: " + restored.get("/undo?id=" + openIds.get(0).asText()));
+                throw new IOException(openIds + " are open: "
+                        + restored.get("/undo?id=" + openIds.get(0).asText()));
             }
             return true;
         });

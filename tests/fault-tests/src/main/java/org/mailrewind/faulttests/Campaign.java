@@ -103,15 +103,8 @@ final class Campaign {
                     frontends,
                     injector == null ? null : Sandbox.INTRUDER_HOST,
                     new Random(random.nextLong()));
-            Operator operator = new Operator(
-                    admin,
-                    injector,
-                    workload,
-                    incidents,
-                    mailboxSet,
-                    phaseDuration,
-                    random,
-                    report);
+            Operator operator =
+                    new Operator(admin, injector, workload, incidents, mailboxSet, phaseDuration, random, report);
             UndoRequestFactory requests = new UndoRequestFactory(admin, mailboxSet, incidents);
             workload.start(admin, largeMailboxEmailCount);
             workload.waitUntilServing();
@@ -223,7 +216,8 @@ final class Campaign {
         checkMailboxes(round.mailboxes().listAll(), round, checkers);
     }
 
-    private void checkMailboxes(List<MailboxHistory> mailboxes, Round round, List<Checker> checkers) throws IOException {
+    private void checkMailboxes(List<MailboxHistory> mailboxes, Round round, List<Checker> checkers)
+            throws IOException {
         List<CompletableFuture<List<Violation>>> results = mailboxes.stream()
                 .map(mailbox -> CompletableFuture.supplyAsync(() -> checkMailbox(mailbox, round, checkers)))
                 .toList();

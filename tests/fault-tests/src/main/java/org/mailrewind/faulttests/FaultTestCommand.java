@@ -215,14 +215,22 @@ public final class FaultTestCommand {
         return new BackupDrill(launcher, admin, new Random(seed), report, outputDirectory);
     }
 
-    private Campaign createSandboxCampaign(Path initialLauncher, int storageNodeCount, boolean hasBackup, List<Checker> checkers)
-            throws IOException {
+    private Campaign createSandboxCampaign(
+            Path initialLauncher, int storageNodeCount, boolean hasBackup, List<Checker> checkers) throws IOException {
         Sandbox sandbox = new Sandbox(initialLauncher, launcher, outputDirectory, storageNodeCount, hasBackup);
         AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
         Random random = new Random(seed);
         FaultInjector injector = createInjector(sandbox, admin, random);
         return new Campaign(
-                admin, injector, sandbox.getRelayAddress(), hasBackup ? createBackupDrill(admin) : null, checkers, Duration.ZERO, random, report, outputDirectory);
+                admin,
+                injector,
+                sandbox.getRelayAddress(),
+                hasBackup ? createBackupDrill(admin) : null,
+                checkers,
+                Duration.ZERO,
+                random,
+                report,
+                outputDirectory);
     }
 
     /** Returns when the new cluster serves. */

@@ -1,23 +1,21 @@
 package org.mailrewind.faulttests;
 
-import org.mailrewind.faulttests.workload.MailboxSet;
-import org.mailrewind.faulttests.history.MailboxHistory;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.io.Closeable;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -35,9 +33,11 @@ import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.fault.FaultTarget;
 import org.mailrewind.faulttests.history.EmailKind;
 import org.mailrewind.faulttests.history.Interval;
+import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Repair;
 import org.mailrewind.faulttests.history.UndoHistory;
 import org.mailrewind.faulttests.workload.Incidents;
+import org.mailrewind.faulttests.workload.MailboxSet;
 import org.mailrewind.faulttests.workload.Workload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -257,7 +257,8 @@ final class Operator {
         waitForState(id, "committed");
         Interval laterStages = Interval.endNow(secondStage.startNanos());
         for (MailboxHistory mailbox : mailboxes.listAll()) {
-            commitsByAddress.put(mailbox.address(), mailbox.address().endsWith("@" + domain) ? firstStage : laterStages);
+            commitsByAddress.put(
+                    mailbox.address(), mailbox.address().endsWith("@" + domain) ? firstStage : laterStages);
         }
         return Interval.endNow(firstStage.startNanos());
     }
@@ -277,7 +278,9 @@ final class Operator {
         for (MailboxHistory mailbox : mailboxes.interactive()) {
             shardsByAddress.put(
                     mailbox.address(),
-                    admin.get("/mailboxes/" + mailbox.address()).required("shard").asInt());
+                    admin.get("/mailboxes/" + mailbox.address())
+                            .required("shard")
+                            .asInt());
         }
         long startNanos = System.nanoTime();
         rulesVersion = admin.getFeatureLevel();
@@ -287,7 +290,8 @@ final class Operator {
         List<Runnable> steps = new ArrayList<>(List.of(
                 () -> id.set(sendStep("/undo/rewind", rewind).required("id").asText()),
                 () -> waitForState(id.get(), "rewound")));
-        for (Map<String, ?> repair : plan.revised() ? List.of(request.replacedRepair(), request.repair()) : List.of(request.repair())) {
+        for (Map<String, ?> repair :
+                plan.revised() ? List.of(request.replacedRepair(), request.repair()) : List.of(request.repair())) {
             steps.add(() -> setRepair(id.get(), repair));
             steps.add(() -> sendStep("/undo/replay", Map.of()));
             steps.add(() -> waitForState(id.get(), "replayed"));
@@ -299,7 +303,9 @@ final class Operator {
         try (Closeable _ = requireNonNull(injector).stopShards()) {
             report.countFault("STOPPED_SHARDS", "TWO_NODES", "before_commit");
             steps.subList(stopIndex, steps.size()).forEach(Runnable::run);
-            long revision = admin.get("/undo?id=" + id.get()).required("repair_revision").asLong();
+            long revision = admin.get("/undo?id=" + id.get())
+                    .required("repair_revision")
+                    .asLong();
             commitStartNanos = System.nanoTime();
             sendStep("/undo/commit", Map.of("repair_revision", revision));
             Set<Integer> stoppedShards = waitForRunningShards(id.get());
@@ -331,7 +337,8 @@ final class Operator {
             JsonNode status = admin.get("/undo?id=" + id);
             blockedShards.clear();
             status.required("blocked_shards").forEach(shard -> blockedShards.add(shard.asInt()));
-            if (status.required("shards_done").asInt() + blockedShards.size() < status.required("shards_total").asInt()) {
+            if (status.required("shards_done").asInt() + blockedShards.size()
+                    < status.required("shards_total").asInt()) {
                 throw new IOException(((ObjectNode) status).without("repair").toString());
             }
             return true;
@@ -454,7 +461,10 @@ final class Operator {
     }
 
     private @Nullable Node prepareFault(@Nullable Fault fault) throws IOException {
-        return fault == null ? null : requireNonNull(injector).prepareFault(fault, mailboxes.getBusiest().address());
+        return fault == null
+                ? null
+                : requireNonNull(injector)
+                        .prepareFault(fault, mailboxes.getBusiest().address());
     }
 
     private void injectFault(Fault fault, Node node, String state) throws IOException {

@@ -50,7 +50,12 @@ final class OverlapCampaign {
     private volatile boolean isStopping;
 
     OverlapCampaign(
-            AdminClient admin, FaultInjector injector, BackupDrill backupDrill, Random random, Report report, Path outputDirectory) {
+            AdminClient admin,
+            FaultInjector injector,
+            BackupDrill backupDrill,
+            Random random,
+            Report report,
+            Path outputDirectory) {
         this.admin = admin;
         this.injector = injector;
         this.backupDrill = backupDrill;
@@ -111,7 +116,8 @@ final class OverlapCampaign {
                     "/mailboxes/" + mailbox.address() + "/scripts/rules",
                     Map.of("source", OverlapOperator.buildUserScript(0), "activate", true));
             repeatAction(senderRandom -> workload.deliverEmail(mailbox, senderRandom));
-            repeatAction(ownerRandom -> workload.runOwnerSession(mailbox, LISTINGS_PER_SESSION, CLIENT_PAUSE, ownerRandom));
+            repeatAction(
+                    ownerRandom -> workload.runOwnerSession(mailbox, LISTINGS_PER_SESSION, CLIENT_PAUSE, ownerRandom));
         }
         return mailboxes;
     }
@@ -159,7 +165,9 @@ final class OverlapCampaign {
             if (!violations.isEmpty()) {
                 new ObjectMapper()
                         .writeValue(
-                                outputDirectory.resolve(mailbox.address() + ".json").toFile(),
+                                outputDirectory
+                                        .resolve(mailbox.address() + ".json")
+                                        .toFile(),
                                 Map.of("changes", workload.getChanges(mailbox), "mailbox", mailbox));
             }
         }

@@ -81,10 +81,13 @@ final class OverlapOperator {
             String id = prepareUndo(
                     Map.of("to", since.point(), "mailboxes", List.of(mailbox.address())),
                     Map.of("user_filter", buildUserScript(number)));
-            finishUndo(id, "user_filter").values().stream().findFirst().ifPresent(commit -> workload.getChanges(mailbox)
-                    .addAll(List.of(
-                            AttributeChange.createRepair(AttributeChange.USER_FILTER, number, commit, since.interval()),
-                            AttributeChange.createWrite(AttributeChange.ACTIVE_SCRIPT, number, commit, null))));
+            finishUndo(id, "user_filter").values().stream()
+                    .findFirst()
+                    .ifPresent(commit -> workload.getChanges(mailbox)
+                            .addAll(List.of(
+                                    AttributeChange.createRepair(
+                                            AttributeChange.USER_FILTER, number, commit, since.interval()),
+                                    AttributeChange.createWrite(AttributeChange.ACTIVE_SCRIPT, number, commit, null))));
         } else {
             Map<String, ?> rewind = Map.of("to", since.point(), "domains", List.of(domain));
             String id = prepareUndo(rewind, Map.of("filter", buildSiteFilter(number)));
@@ -93,7 +96,8 @@ final class OverlapOperator {
                     id,
                     rewind,
                     finishUndo(id, "site_filter"),
-                    commit -> AttributeChange.createRepair(AttributeChange.SITE_FILTER, number, commit, since.interval()));
+                    commit -> AttributeChange.createRepair(
+                            AttributeChange.SITE_FILTER, number, commit, since.interval()));
         }
     }
 
@@ -113,7 +117,8 @@ final class OverlapOperator {
         for (int index = 0; index < victims.size(); index++) {
             if (outcomes.get(index) == Outcome.UNKNOWN) {
                 workload.getChanges(victims.get(index))
-                        .add(AttributeChange.createWrite(keyword, 0, new Interval(System.nanoTime(), Long.MAX_VALUE), null));
+                        .add(AttributeChange.createWrite(
+                                keyword, 0, new Interval(System.nanoTime(), Long.MAX_VALUE), null));
             }
         }
         if (!outcomes.contains(Outcome.ACKNOWLEDGED)) {
@@ -134,14 +139,19 @@ final class OverlapOperator {
 
     private void replaceScript(MailboxHistory mailbox, int number) {
         long startNanos = System.nanoTime();
-        requireSuccess(
-                admin.put("/mailboxes/" + mailbox.address() + "/scripts/rules", Map.of("source", buildUserScript(number), "activate", true)));
+        requireSuccess(admin.put(
+                "/mailboxes/" + mailbox.address() + "/scripts/rules",
+                Map.of("source", buildUserScript(number), "activate", true)));
         workload.getChanges(mailbox)
-                .add(AttributeChange.createWrite(AttributeChange.ACTIVE_SCRIPT, number, Interval.endNow(startNanos), null));
+                .add(AttributeChange.createWrite(
+                        AttributeChange.ACTIVE_SCRIPT, number, Interval.endNow(startNanos), null));
     }
 
     private void recordUndo(
-            String id, Map<String, ?> rewind, Map<String, Interval> commitsByAddress, Function<Interval, AttributeChange> createChange) {
+            String id,
+            Map<String, ?> rewind,
+            Map<String, Interval> commitsByAddress,
+            Function<Interval, AttributeChange> createChange) {
         Map<String, AttributeChange> changesByAddress = new HashMap<>();
         for (MailboxHistory mailbox : mailboxes) {
             Interval commit = commitsByAddress.get(mailbox.address());
@@ -163,13 +173,16 @@ final class OverlapOperator {
         countsByName.merge("undos_revert", 1L, Long::sum);
         for (MailboxHistory mailbox : mailboxes) {
             AttributeChange reverted = undo.changesByAddress().get(mailbox.address());
-            workload.getChanges(mailbox).replaceAll(change -> change.equals(reverted) ? change.withRevert(commit) : change);
+            workload.getChanges(mailbox)
+                    .replaceAll(change -> change.equals(reverted) ? change.withRevert(commit) : change);
         }
     }
 
     /** Rewinds, repairs and replays, and returns the undo's id. */
     private String prepareUndo(Map<String, ?> rewind, Map<String, ?> repair) {
-        String id = requireSuccess(admin.post("/undo/rewind", rewind)).required("id").asText();
+        String id = requireSuccess(admin.post("/undo/rewind", rewind))
+                .required("id")
+                .asText();
         LOG.info("Undo {} has the repair {} and the rewind {}", id, repair, rewind);
         waitForState(id, "rewound");
         runStep(id, "repair", repair, "rewound");
@@ -215,7 +228,8 @@ final class OverlapOperator {
         Map<String, Object> body = new HashMap<>(fields);
         JsonNode status = admin.get("/undo?id=" + id);
         body.put("repair_revision", status.required("repair_revision").asLong());
-        countsByName.merge("commits_beside_open_undos", status.required("open_undos").size() > 1 ? 1L : 0L, Long::sum);
+        countsByName.merge(
+                "commits_beside_open_undos", status.required("open_undos").size() > 1 ? 1L : 0L, Long::sum);
         return runStep(id, "commit", body, finalState);
     }
 
@@ -225,7 +239,8 @@ final class OverlapOperator {
             JsonNode verification = admin.get("/undo?wait_ms=1000&id=" + id).required("verification");
             String state = verification.path("state").asText();
             if (state.equals("failed")) {
-                throw new ViolationException(Promise.UNDO_COMPLETES_OR_ABORTS, "undo verify of " + id + " found " + verification);
+                throw new ViolationException(
+                        Promise.UNDO_COMPLETES_OR_ABORTS, "undo verify of " + id + " found " + verification);
             }
             return state.equals("passed");
         });
@@ -246,7 +261,8 @@ final class OverlapOperator {
     private void waitForState(String id, String state) {
         Waits.waitUntil(Promise.UNDO_COMPLETES_OR_ABORTS, id + " to be " + state, () -> {
             JsonNode status = admin.get("/undo?wait_ms=1000&id=" + id);
-            if (status.required("running").asBoolean() || !status.required("state").asText().equals(state)) {
+            if (status.required("running").asBoolean()
+                    || !status.required("state").asText().equals(state)) {
                 throw new IOException(status.toString());
             }
             return true;

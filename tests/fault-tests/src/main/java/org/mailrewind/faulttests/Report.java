@@ -108,6 +108,12 @@ final class Report {
         return sections.containsKey("violations");
     }
 
+    long countViolations() {
+        return sections.getOrDefault("violations", Map.of()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     String formatJson() {
         return new ObjectMapper().valueToTree(sections).toString();
     }

@@ -50,7 +50,9 @@ public final class AttributeChecker {
                 if (!message.isFollowUp() && !subjects.add(undoId)) {
                     reportViolation(Promise.ONE_NOTICE_PER_UNDO, listing, "has two notices of " + undoId);
                 }
-            } else if (email == null || !subjects.add(message.subject()) || listing.interval().precedes(email.getCreation().interval())) {
+            } else if (email == null
+                    || !subjects.add(message.subject())
+                    || listing.interval().precedes(email.getCreation().interval())) {
                 reportViolation(Promise.DELIVERED_EXACTLY_ONCE, listing, "has the unexpected " + message);
             } else {
                 checkMessage(listing, message, email);
@@ -58,16 +60,31 @@ public final class AttributeChecker {
         }
         for (EmailHistory email : mailbox.emailsBySubject().values()) {
             if (!subjects.contains(email.subject()) && email.countAcknowledgedWrites(listing.interval()) > 0) {
-                checkAttribute(listing, email, AttributeChange.USER_FILTER, "no message", filter -> !getFolder(email, filter).equals(listing.folder()));
+                checkAttribute(
+                        listing,
+                        email,
+                        AttributeChange.USER_FILTER,
+                        "no message",
+                        filter -> !getFolder(email, filter).equals(listing.folder()));
             }
         }
     }
 
     private void checkMessage(Listing listing, Listing.Message message, EmailHistory email) {
         Set<String> flags = message.flags();
-        checkAttribute(listing, email, AttributeChange.SITE_FILTER, message, filter -> flags.contains(AttributeChange.SITE_FILTER + filter));
-        checkAttribute(listing, email, AttributeChange.USER_FILTER, message, filter -> flags.contains(AttributeChange.USER_FILTER + filter)
-                && getFolder(email, filter).equals(listing.folder()));
+        checkAttribute(
+                listing,
+                email,
+                AttributeChange.SITE_FILTER,
+                message,
+                filter -> flags.contains(AttributeChange.SITE_FILTER + filter));
+        checkAttribute(
+                listing,
+                email,
+                AttributeChange.USER_FILTER,
+                message,
+                filter -> flags.contains(AttributeChange.USER_FILTER + filter)
+                        && getFolder(email, filter).equals(listing.folder()));
         int expectedFlagCount = 2;
         for (String attribute : changesByAttribute.keySet()) {
             if (isKeyword(attribute)) {
@@ -81,9 +98,12 @@ public final class AttributeChecker {
         }
     }
 
-    private void checkAttribute(Listing listing, EmailHistory email, String attribute, Object observation, IntPredicate isObserved) {
+    private void checkAttribute(
+            Listing listing, EmailHistory email, String attribute, Object observation, IntPredicate isObserved) {
         List<Candidate> candidates = listCandidates(attribute, email, listing.interval());
-        List<Candidate> matches = candidates.stream().filter(candidate -> isObserved.test(candidate.value())).toList();
+        List<Candidate> matches = candidates.stream()
+                .filter(candidate -> isObserved.test(candidate.value()))
+                .toList();
         if (matches.isEmpty()) {
             reportViolation(
                     Promise.OVERLAPPING_REPAIRS_ALL_APPLY,
@@ -103,9 +123,11 @@ public final class AttributeChecker {
         Interval delivery = email.getCreation().interval();
         List<Candidate> candidates = new ArrayList<>();
         List<Interval> requiredReverts = new ArrayList<>();
-        for (AttributeChange change : changesByAttribute.getOrDefault(attribute, List.of()).reversed()) {
+        for (AttributeChange change :
+                changesByAttribute.getOrDefault(attribute, List.of()).reversed()) {
             Interval since = change.since();
-            boolean isOutOfRange = since != null && (delivery.precedes(since) || change.interval().precedes(delivery));
+            boolean isOutOfRange = since != null
+                    && (delivery.precedes(since) || change.interval().precedes(delivery));
             if (isOutOfRange
                     || (change.subjects() != null && !change.subjects().contains(email.subject()))
                     || read.precedes(change.interval())

@@ -51,7 +51,8 @@ public final class Sandbox {
     private int lastStorageNumber;
 
     /** Nodes run {@code initialLauncher} until {@link #startUpgraded} switches them to {@code launcher}. */
-    public Sandbox(Path initialLauncher, Path launcher, Path logDirectory, int storageNodeCount, boolean hasBackup) throws IOException {
+    public Sandbox(Path initialLauncher, Path launcher, Path logDirectory, int storageNodeCount, boolean hasBackup)
+            throws IOException {
         if (!System.getenv().containsKey("FAULT_TESTS_SANDBOX")) {
             throw new IllegalStateException("A sandbox needs private namespaces; start it with tests/fault-tests/run");
         }
@@ -120,8 +121,9 @@ public final class Sandbox {
     /** Starts one more storage process. Beyond the initial ones, it waits for {@code cluster add-node}. */
     public Node startStorageNode() throws IOException {
         int number = ++lastStorageNumber;
-        String backup =
-                hasBackup ? "backup: {url: \"file://" + BACKUP_DIRECTORY + "\", key_file: " + BACKUP_KEY_FILE + "}\n" : "";
+        String backup = hasBackup
+                ? "backup: {url: \"file://" + BACKUP_DIRECTORY + "\", key_file: " + BACKUP_KEY_FILE + "}\n"
+                : "";
         // Frequent checkpoints make replicas catch up by transfer as well as from the log.
         Node node = startNode("storage" + number, NETWORK + number, """
                 role: storage

@@ -206,8 +206,10 @@ public final class FaultInjector {
                         node -> node.required("coordinator").asBoolean(),
                         Collectors.mapping(
                                 node -> getStorageNode(node.required("name").asText()), Collectors.toList())));
-        List<Node> nodes = nodesByCoordinator.values().stream().map(this::pickNode).toList();
-        FaultKind kind = List.of(FaultKind.KILL, FaultKind.FREEZE, FaultKind.ISOLATE).get(random.nextInt(3));
+        List<Node> nodes =
+                nodesByCoordinator.values().stream().map(this::pickNode).toList();
+        FaultKind kind =
+                List.of(FaultKind.KILL, FaultKind.FREEZE, FaultKind.ISOLATE).get(random.nextInt(3));
         LOG.info("Fault {} on {}", kind, nodes);
         for (Node node : nodes) {
             switch (kind) {

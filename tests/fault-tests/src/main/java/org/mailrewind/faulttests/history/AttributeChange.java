@@ -29,7 +29,8 @@ public record AttributeChange(
     /** The number of the script that decides new mail. */
     public static final String ACTIVE_SCRIPT = "script";
 
-    public static AttributeChange createWrite(String attribute, int value, Interval interval, @Nullable Set<String> subjects) {
+    public static AttributeChange createWrite(
+            String attribute, int value, Interval interval, @Nullable Set<String> subjects) {
         return new AttributeChange(attribute, value, interval, null, subjects, Repair.NEVER);
     }
 

@@ -68,8 +68,8 @@ public record MailboxHistory(
                 .limit(LISTING_COUNT_BEFORE_RESTORE)
                 .forEach(combined.listings::add);
         for (Listing listing : restored.listings) {
-            combined.listings.add(
-                    new Listing(listing.folder(), "the restored cluster", recoveryPoint, 0, 0, true, listing.messages()));
+            combined.listings.add(new Listing(
+                    listing.folder(), "the restored cluster", recoveryPoint, 0, 0, true, listing.messages()));
         }
         for (FolderList list : restored.folderLists) {
             combined.folderLists.add(new FolderList("the restored cluster", recoveryPoint, list.names()));

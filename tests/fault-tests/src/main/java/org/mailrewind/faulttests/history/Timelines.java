@@ -15,9 +15,7 @@ public record Timelines(int initialGeneration, List<UndoHistory> undos, List<Int
     public Timelines restrictTo(String address) {
         return new Timelines(
                 initialGeneration,
-                undos.stream()
-                        .map(undo -> undo.restrictTo(address))
-                        .toList(),
+                undos.stream().map(undo -> undo.restrictTo(address)).toList(),
                 forcedRecoveries);
     }
 

@@ -91,19 +91,33 @@ public final class OverlapWorkload {
     }
 
     private Outcome addKeyword(
-            MailboxHistory mailbox, MailboxWriter writer, Frontend frontend, Listing listing, String keyword, Random random) {
+            MailboxHistory mailbox,
+            MailboxWriter writer,
+            Frontend frontend,
+            Listing listing,
+            String keyword,
+            Random random) {
         List<Listing.Message> messages = new ArrayList<>(listing.messages());
-        messages.removeIf(message -> message.noticeUndoId() != null || message.flags().contains(keyword));
+        messages.removeIf(
+                message -> message.noticeUndoId() != null || message.flags().contains(keyword));
         Collections.shuffle(messages, random);
-        List<Listing.Message> targets = messages.stream().limit(keyword.equals(OWNER_KEYWORD) ? 1 : MAX_MESSAGES_PER_WRITE).toList();
+        List<Listing.Message> targets = messages.stream()
+                .limit(keyword.equals(OWNER_KEYWORD) ? 1 : MAX_MESSAGES_PER_WRITE)
+                .toList();
         Write write = targets.isEmpty()
                 ? null
-                : writer.writeMessage(frontend, listing.folder(), targets.stream().map(Listing.Message::uid).toList(), Write.Verb.ADD_FLAG, keyword);
+                : writer.writeMessage(
+                        frontend,
+                        listing.folder(),
+                        targets.stream().map(Listing.Message::uid).toList(),
+                        Write.Verb.ADD_FLAG,
+                        keyword);
         if (write == null) {
             return Outcome.REFUSED;
         }
         if (write.outcome() == Outcome.ACKNOWLEDGED || write.outcome() == Outcome.UNKNOWN) {
-            Set<String> subjects = targets.stream().map(Listing.Message::subject).collect(Collectors.toSet());
+            Set<String> subjects =
+                    targets.stream().map(Listing.Message::subject).collect(Collectors.toSet());
             getChanges(mailbox).add(AttributeChange.createWrite(keyword, 1, write.getApplyInterval(), subjects));
         }
         return write.outcome();

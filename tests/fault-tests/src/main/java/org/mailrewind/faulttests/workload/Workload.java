@@ -176,7 +176,8 @@ public final class Workload implements AutoCloseable {
 
     /** Returns the complete contents of another cluster's mailboxes, in the order of {@code addresses}. */
     public static List<MailboxHistory> readMailboxes(List<String> addresses, List<Frontend> frontends) {
-        List<MailboxHistory> mailboxes = addresses.stream().map(MailboxHistory::new).toList();
+        List<MailboxHistory> mailboxes =
+                addresses.stream().map(MailboxHistory::new).toList();
         try (Workload reader = new Workload(MailboxSet.generate("unused.example", 0), frontends, 0)) {
             reader.readEverything(mailboxes);
         }

@@ -82,7 +82,8 @@ class AttributeCheckerTest {
 
     private void addListing(String folder, long startNanos, String... flags) {
         List<Listing.Message> messages = List.of(new Listing.Message(1, "M1", SUBJECT, Set.of(flags), null, null));
-        mailbox.listings().add(new Listing(folder, "frontend1", new Interval(startNanos, startNanos + 1), 1, 0, false, messages));
+        mailbox.listings()
+                .add(new Listing(folder, "frontend1", new Interval(startNanos, startNanos + 1), 1, 0, false, messages));
     }
 
     private int countViolations() {
