@@ -132,7 +132,7 @@ final class BackupDrill {
                 return FileVisitResult.CONTINUE;
             }
 
-            /** A temporary file disappears when its object is complete. A run that is being replaced is linked again. */
+            // A temporary file disappears when its object is complete. A run that was replaced is linked again.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
                 if (!(failure instanceof NoSuchFileException)) {
