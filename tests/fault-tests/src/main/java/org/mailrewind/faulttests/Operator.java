@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
@@ -284,12 +285,11 @@ final class Operator {
         }
         long startNanos = System.nanoTime();
         rulesVersion = admin.getFeatureLevel();
-        AtomicReference<String> id = new AtomicReference<>("");
+        Supplier<String> id = () -> admin.get("/undo").required("id").asText();
         Map<String, Object> rewind = new HashMap<>(request.rewind());
         rewind.put("allow_unavailable", true);
-        List<Runnable> steps = new ArrayList<>(List.of(
-                () -> id.set(sendStep("/undo/rewind", rewind).required("id").asText()),
-                () -> waitForState(id.get(), "rewound")));
+        List<Runnable> steps = new ArrayList<>(
+                List.of(() -> sendStep("/undo/rewind", rewind), () -> waitForState(id.get(), "rewound")));
         for (Map<String, ?> repair :
                 plan.revised() ? List.of(request.replacedRepair(), request.repair()) : List.of(request.repair())) {
             steps.add(() -> setRepair(id.get(), repair));
