@@ -20,10 +20,10 @@ import { getOpenUndo, state } from "./monitor.js";
  */
 
 /**
- * `revisingDraft` belongs to one undo. `knownRevision` is the last repair that the operator sent or acknowledged.
+ * `revisingDraft` belongs to one undo. `knownRevisions` has, by undo id, the last repair that the operator sent or acknowledged.
  *
  * @typedef {{newDraft: Draft, revisingDraft: {undoId: string, draft: Draft},
- *   knownRevision: {undoId: string, revision: number},
+ *   knownRevisions: Record<string, number>,
  *   pendingRun: {previousUndoId: string | null, summary: string}}} StoredItems
  */
 
@@ -138,7 +138,9 @@ export function discardNewDraft() {
 /** Returns the draft of an undo that has ended with a different repair. */
 export function findOrphanedDraft() {
   const revising = readItem("revisingDraft");
-  return revising?.undoId === getOpenUndo()?.id ? null : revising;
+  const isOpen = (/** @type {string} */ id) =>
+    id === state.undo?.id ? getOpenUndo() !== null : state.openUndoIds.includes(id);
+  return revising && !isOpen(revising.undoId) ? revising : null;
 }
 
 export function discardRevisingDraft() {
@@ -157,10 +159,10 @@ export function synchronizeDraft() {
     }
     setPendingRun(null);
   }
-  const known = readItem("knownRevision");
-  if (undo && known?.undoId !== undo.id) {
-    // Every revision of an undo that has replaced the known one is new to the operator.
-    writeItem("knownRevision", { undoId: undo.id, revision: known ? 0 : undo.repair_revision });
+  const known = readItem("knownRevisions");
+  if (undo && known?.[undo.id] === undefined) {
+    // Every revision of an undo that follows a known one is new to the operator.
+    writeItem("knownRevisions", { ...known, [undo.id]: known ? 0 : undo.repair_revision });
   }
   if (undo && findOrphanedDraft()?.undoId === undo.id && !hasDifferentDraft(undo)) {
     discardRevisingDraft();
@@ -195,13 +197,12 @@ export function recordSentRepair(undo) {
 
 /** @param {Undo} undo */
 export function acknowledgeRevision(undo) {
-  writeItem("knownRevision", { undoId: undo.id, revision: undo.repair_revision });
+  writeItem("knownRevisions", { ...readItem("knownRevisions"), [undo.id]: undo.repair_revision });
 }
 
 /** @param {Undo} undo */
 export function isRevisedElsewhere(undo) {
-  const known = readItem("knownRevision");
-  return known?.undoId === undo.id && known.revision < undo.repair_revision;
+  return (readItem("knownRevisions")?.[undo.id] ?? Infinity) < undo.repair_revision;
 }
 
 /** @param {Undo} undo */

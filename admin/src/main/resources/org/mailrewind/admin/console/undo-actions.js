@@ -48,7 +48,7 @@ async function commitUndo(undo) {
     hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
     p(
       {},
-      undo.state === "staged" ? "The stages so far have " : "The preview has ",
+      undo.awaits_rest ? "The stages so far have " : "The preview has ",
       strong({}, formatQuantity(undo.changes, "message change")),
       " in ",
       strong({}, formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")),
@@ -72,8 +72,11 @@ async function commitStage(undo) {
   const names = createTextInput({ name: "stage" });
   const percent = createTextInput({ name: "percent", inputmode: "numeric" });
   const description = [
+    isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
+    hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
     renderField("Mailboxes and domains", names, "Separated by commas. Empty selects the undo's whole scope."),
     renderField("Percent of those", percent, "From 1 to 100. Empty selects all of those."),
+    renderUnavailableNotice(undo),
     renderRepairSummary(undo),
     renderNotice("warning", "A stage cannot be aborted, and the repair cannot be revised afterwards."),
   ];
@@ -99,13 +102,22 @@ async function commitStage(undo) {
 async function abortUndo(undo) {
   const description = p(
     {},
-    undo.state === "staged"
+    undo.awaits_rest
       ? "The stages stay repaired, and return to the active filter. The other mailboxes stay unchanged."
       : "The replay is discarded. No mailbox has changed, and the active filter stays as it is.",
   );
   if (await requestConfirmation(`Abort undo ${undo.id}?`, description, "Abort undo", "destructive")) {
     await changeUndo("abort", undo);
   }
+}
+
+/**
+ * Returns whether another stage, the rest or an abort can follow. A stage stays `committing` while shards are unavailable.
+ *
+ * @param {Undo} undo
+ */
+function isBetweenStages(undo) {
+  return undo.state === "staged" || (undo.awaits_rest && !undo.paused && undo.unavailable_shards.length > 0);
 }
 
 /**
@@ -121,6 +133,9 @@ export function getControlsKey(undo) {
     undo.state,
     undo.paused,
     undo.running,
+    undo.stages,
+    undo.unavailable_shards,
+    isBetweenStages(undo) && undo.changes,
     undo.state === "replayed" && undo.changes,
   ];
 }
@@ -133,13 +148,14 @@ export function renderControls(undo, options) {
   const primary = { ...options, variant: "primary" };
   const isWorking = undo.state === "replaying" || undo.state === "committing";
   return [
-    ["rewound", "replaying", "replayed", "staged"].includes(undo.state) &&
+    (["rewound", "replaying", "replayed"].includes(undo.state) || isBetweenStages(undo)) &&
       renderActionButton("Abort…", options, () => abortUndo(undo)),
     isWorking && !undo.paused && renderActionButton("Pause", options, () => changeUndo("pause", undo)),
     undo.paused && undo.finished_at === null && renderActionButton("Resume", primary, () => changeUndo("resume", undo)),
     undo.state === "rewound" && renderActionButton("Replay", primary, () => changeUndo("replay", undo)),
-    ["replayed", "staged"].includes(undo.state) && renderActionButton("Stage…", options, () => commitStage(undo)),
-    undo.state === "staged" && renderActionButton("Commit the rest…", primary, () => commitUndo(undo)),
+    (undo.state === "replayed" || isBetweenStages(undo)) &&
+      renderActionButton("Stage…", options, () => commitStage(undo)),
+    isBetweenStages(undo) && renderActionButton("Commit the rest…", primary, () => commitUndo(undo)),
     undo.state === "replayed" && renderActionButton("Commit…", primary, () => commitUndo(undo)),
     undo.state === "committed" &&
       !undo.running &&
@@ -283,9 +299,12 @@ function renderUndoProblems(undo, options) {
         ),
         undo.running &&
           !undo.allow_unavailable &&
-          ["rewound", "replaying"].includes(undo.state) &&
+          (["rewound", "replaying"].includes(undo.state) || (undo.state === "committing" && undo.awaits_rest)) &&
           renderActionButton("Continue without them", { ...options, variant: "small" }, () =>
-            changeUndo("replay", undo, { allow_unavailable: true }),
+            changeUndo(undo.awaits_rest ? "commit" : "replay", undo, {
+              allow_unavailable: true,
+              stage: undo.stages.at(-1),
+            }),
           ),
       ),
     undo.state !== "aborted" && renderUnavailableNotice(undo),

@@ -110,8 +110,13 @@ async function renderReport(undo, parameters) {
   const report = await getJson("/undo/report", { id: undo.id });
   return [
     undo.state === "committed" && renderNotice("success", `Undo ${undo.id} is committed. This is what it changed.`),
+    undo.awaits_rest && renderNotice("info", "This is the preview of the whole scope, from before the first stage."),
     renderStatistics([
-      ["Mailboxes changed", formatCount(report.mailboxes_changed), `of ${formatCount(undo.mailboxes_total)} replayed`],
+      [
+        "Mailboxes changed",
+        formatCount(report.mailboxes_changed),
+        undo.awaits_rest ? "with those of the stages" : `of ${formatCount(undo.mailboxes_total)} replayed`,
+      ],
       [
         "Messages changed",
         formatCount(report.changes_total),
@@ -183,8 +188,8 @@ export function renderPreviewView({ signal, parameters, readOnly }) {
       body.update("loading", renderLoading);
     } else if (undo === null) {
       body.update("absent", renderNoUndo);
-    } else if (undo.state === "replayed" || undo.state === "committed") {
-      body.update([undo.repair_revision, undo.state, undo.changes], () => {
+    } else if (undo.state === "replayed" || undo.state === "committed" || undo.awaits_rest) {
+      body.update([undo.repair_revision, undo.state, undo.awaits_rest || undo.changes], () => {
         const loader = createLoader();
         void loader.load(() => renderReport(undo, parameters));
         return loader.element;

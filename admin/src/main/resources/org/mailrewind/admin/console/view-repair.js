@@ -304,10 +304,10 @@ export function renderRepairView({ signal, readOnly }) {
     if (state.undo === undefined) {
       return renderLoading();
     }
-    if (undo?.state === "committing") {
+    if (undo?.state === "committing" || undo?.state === "staged") {
       return renderNotice(
         "info",
-        span({}, `Undo ${undo.id} is committing, so its repair is final.`),
+        span({}, `Undo ${undo.id} is ${undo.state}, so its repair is final.`),
         renderLinkButton("#commit", "Show progress", "small"),
       );
     }
@@ -355,6 +355,7 @@ export function renderRepairView({ signal, readOnly }) {
         undo?.repair_revision,
         undo?.repair.superseding_filter_version,
         undo?.state === "committing",
+        undo?.state === "staged",
       ],
       () => {
         setContents(actions);

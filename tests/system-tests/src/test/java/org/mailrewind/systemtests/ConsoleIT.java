@@ -211,6 +211,45 @@ class ConsoleIT {
     }
 
     @Test
+    void commitsInStagesBesideAnotherUndo() throws Exception {
+        List<String> addresses = List.of(CLUSTER.createMailbox(), CLUSTER.createMailbox());
+        String point = CLUSTER.setFilter("discard;");
+        for (String address : addresses) {
+            CLUSTER.deliver(address, "invoice");
+        }
+        openRepair(point);
+        browser.replaceValue("filter", "keep;");
+        browser.clickElement("button", "Replay and preview");
+        browser.clickElement("a", "Continue to commit");
+        browser.clickElement("button", "Stage…");
+        browser.replaceValue("stage", addresses.getFirst());
+        browser.clickElement("dialog button", "Commit stage");
+        browser.waitForText(".notice", "The stages are cut over");
+        String stagedId = getUndo().required("id").asText();
+        browser.showView("Preview");
+        browser.waitForText("[aria-label='Most affected mailboxes']", addresses.getLast());
+        browser.showView("Repair");
+        browser.waitForText(".notice", "is staged, so its repair is final");
+
+        String otherId = CLUSTER.run("undo", "rewind", "--to", point).required("id").asText();
+        browser.clickElement(".open-undos button", otherId);
+        browser.waitForText(".notice", "has not been replayed yet");
+        browser.showView("Repair");
+        browser.waitForText("main", "has fixed the rewind point");
+        assertThat(browser.listTexts(".notice")).noneMatch(text -> text.contains("ended without the draft"));
+        CLUSTER.run("undo", "abort", "--id", otherId);
+        browser.clickElement(".open-undos button", stagedId);
+        browser.clickElement("button", "Commit the rest…");
+        browser.waitForText("dialog", "The stages so far have 1 message change");
+        assertThat(browser.listTexts(".notice")).noneMatch(text -> text.contains("changed elsewhere"));
+        browser.clickElement("dialog button", "Commit");
+        browser.waitForText(".notice", "is committed.");
+        try (MailClient client = CLUSTER.login(addresses.getLast())) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("invoice");
+        }
+    }
+
+    @Test
     void resumesAnUndoThatWasPausedElsewhere() throws Exception {
         openReplayedUndo();
         signIn("admin.token");
