@@ -1037,7 +1037,7 @@ components:
     Report:
       properties:
         unavailable_shards: {type: array, items: {type: integer}, description: The shards that the report omits}
-        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "In the state `staged`, the totals are still the preview of the whole scope."}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}, description: "While a stage or the rest can follow, the totals are still the preview of the whole scope."}
         undo_id: {type: string}
         repair_revision: {type: integer}
         state: {type: string}

@@ -37,6 +37,7 @@ final class UnchangedVerdicts {
             page = new PageToken(page.shard() + 1, page.shardPage());
         }
         if (page.shard() < backend.getShardCount()) {
+            UndoRoutes.checkShardReplayed(undo, page.shard());
             ControlResponse response = backend.callShard(
                     page.shard(),
                     ControlRequest.newBuilder()

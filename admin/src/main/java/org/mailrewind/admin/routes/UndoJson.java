@@ -93,8 +93,8 @@ final class UndoJson {
     }
 
     static ObjectNode describeReport(Undo undo) {
-        // Between two stages the operator still decides by the preview of the whole scope.
-        boolean isPreview = undo.getState() == UndoState.UNDO_STATE_STAGED && undo.hasPreview();
+        // While a stage or the rest can follow, the operator still decides by the preview of the whole scope.
+        boolean isPreview = undo.getExtent().getKeepsOpen() && undo.hasPreview();
         StepSummary summary = isPreview ? undo.getPreview() : undo.getSummary();
         UndoTotals totals = summary.getTotals();
         ObjectNode json = Json.createObject()

@@ -441,6 +441,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         if (!UndoDirectives.includesShard(undo, backend.findShard(address), backend.getShardCount())) {
             throw ApiException.invalid(address + " is outside the scope of undo " + Names.formatUndo(undo.getId()));
         }
+        checkShardReplayed(undo, backend.findShard(address));
         InspectUndo.Builder inspect = InspectUndo.newBuilder()
                 .setUndo(undo.getId())
                 .setAddress(address)
@@ -448,6 +449,17 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         return backend.callShard(
                         backend.findShard(address), ControlRequest.newBuilder().setInspectUndo(inspect))
                 .getUndoMailbox();
+    }
+
+    /** Refuses a query to a shard that the last step has omitted, because it has an earlier repair or none. */
+    static void checkShardReplayed(Undo undo, int shard) {
+        if (undo.getCommitStartedMs() == 0
+                && undo.getSummary().getUnavailableShardsList().contains(shard)) {
+            throw new ApiException(
+                    ApiException.Code.CONFLICT,
+                    "shard " + shard + " was unavailable in the last step of undo " + Names.formatUndo(undo.getId())
+                            + ", so its mailboxes have no preview; run `undo replay` when it has returned");
+        }
     }
 
     private Undo getUndo(Request request) throws InterruptedException {

@@ -349,18 +349,16 @@ final class UndoCommands extends BaseCommand {
         // Operators who share a token and a machine look alike to the cluster, so each confirms what is committed.
         if (revision == null
                 && Prompts.isInteractive()
-                && getClient()
-                        .get(Resource.of("undo").with("id", id))
-                        .path("state")
-                        .asText()
-                        .matches("replayed|staged")) {
+                && awaitsCommit(getClient().get(Resource.of("undo").with("id", id)))) {
             JsonNode report = getClient().get(Resource.of("undo", "report").with("id", id));
             targetId = report.path("undo_id").asText();
             if (!confirmCommit(
                     report,
                     stage.isPresent()
                             ? "these changes for " + StageOptions.formatStage(stage.toJson())
-                            : "these changes")) {
+                            : report.path("stages").isEmpty()
+                                    ? "these changes"
+                                    : "these changes for all remaining mailboxes")) {
                 throw new IOException("nothing was committed, and the undo is still open");
             }
             body.set("repair_revision", report.path("repair_revision"));
@@ -370,6 +368,11 @@ final class UndoCommands extends BaseCommand {
             }
         }
         return printOutcome(runPhase("commit", targetId, body), stage.isPresent() ? "staged" : "committed");
+    }
+
+    private static boolean awaitsCommit(JsonNode undo) {
+        return undo.path("state").asText().equals("replayed")
+                || undo.path("awaits_rest").asBoolean();
     }
 
     /** A filter change alters the outcome that {@code report} shows, but not the repair revision. */

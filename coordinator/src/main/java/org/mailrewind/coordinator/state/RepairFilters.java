@@ -18,9 +18,9 @@ import org.mailrewind.model.FeatureLevel;
 public final class RepairFilters {
     private RepairFilters() {}
 
-    /** Returns {@code undo} with its {@code filter_forecast}, unless it has ended or is committing. */
+    /** Returns {@code undo} with its {@code filter_forecast}, unless it has ended or its last commit has begun. */
     public static Undo addForecast(CoordinatorStateOrBuilder state, Undo undo) {
-        if (!UndoTransitions.isRevisable(undo.getState()) && undo.getState() != UndoState.UNDO_STATE_STAGED) {
+        if (!UndoTransitions.isRevisable(undo.getState()) && !undo.getExtent().getKeepsOpen()) {
             return undo;
         }
         FilterForecast.Builder forecast = FilterForecast.newBuilder()

@@ -31,11 +31,6 @@ final class StagedCommits {
                     name + " was aborted after a stage; start a new undo for the other mailboxes");
         }
         if (!request.hasStage()) {
-            if (isPartial && undo.getState() == UndoState.UNDO_STATE_COMMITTING && !undo.getStepPending()) {
-                throw Refusals.createConflict(
-                        "mailboxes have failed in the last stage of " + name
-                                + "; repeat `undo commit` with that stage's options, and `--skip` if needed, before committing the rest");
-            }
             return CommitExtent.getDefaultInstance();
         }
         if (hasBegun && !isPartial) {
@@ -50,6 +45,27 @@ final class StagedCommits {
                 .setKeepsOpen(true)
                 .build();
         return checkSize(hasBegun ? CommitExtents.merge(undo.getExtent(), added) : added);
+    }
+
+    /** Refuses a request without a stage that may only be meant to continue the unfinished stage of {@code undo}. */
+    static void checkRestCanFollow(Undo undo, ChangeUndo request) {
+        if (request.hasStage()
+                || !undo.getExtent().getKeepsOpen()
+                || undo.getState() != UndoState.UNDO_STATE_COMMITTING) {
+            return;
+        }
+        String name = "undo " + Names.formatUndo(undo.getId());
+        if (!undo.getStepPending()) {
+            throw Refusals.createConflict(
+                    "mailboxes have failed in the last stage of " + name
+                            + "; repeat `undo commit` with that stage's options, and `--skip` if needed, before committing the rest");
+        }
+        // With `allows_unavailable`, a stage stays unfinished for as long as a shard is stopped.
+        if (!undo.getAllowsUnavailable() || undo.getPaused() || request.getSkippedAddressesCount() > 0) {
+            throw Refusals.createConflict("the last stage of " + name
+                    + " has not finished, so the rest was not committed; wait with `undo status --wait`, or repeat"
+                    + " `undo commit` with that stage's options, and `--allow-unavailable` or `--skip` if needed");
+        }
     }
 
     private static CommitExtent checkSize(CommitExtent extent) {

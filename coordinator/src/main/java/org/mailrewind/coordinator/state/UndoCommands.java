@@ -94,6 +94,7 @@ final class UndoCommands {
     long change(ChangeUndo request) {
         Undo target = getTarget(request);
         if (request.getAction() == UndoAction.UNDO_ACTION_COMMIT) {
+            StagedCommits.checkRestCanFollow(target, request);
             checkReviewed(target, request);
             checkActiveFilter(target, request);
             if (hasOutdatedReplay(target)) {
@@ -165,8 +166,13 @@ final class UndoCommands {
                         || (!origin.getClientSession().isEmpty()
                                 && origin.getClientSession().equals(author.getClientSession())));
         boolean reviewed = reviewedRevision == 0
-                ? sentByAuthor || !UndoTransitions.awaitsCommit(undo.getState())
+                ? sentByAuthor || !needsReview(undo, request)
                 : reviewedRevision == undo.getRepairRevision();
+        if (!reviewed && !UndoTransitions.isOpen(undo.getState()) && States.allowsConcurrentUndos(state)) {
+            throw Refusals.createConflict("undo " + Names.formatUndo(undo.getId()) + " is "
+                    + Names.formatState(undo.getState()) + ", and has repair revision " + undo.getRepairRevision()
+                    + ". Nothing was committed; select another undo from `undo list` with `--id`");
+        }
         if (!reviewed) {
             throw Refusals.createConflict("undo " + Names.formatUndo(undo.getId()) + " has repair revision "
                     + undo.getRepairRevision() + ", which " + author.getActor() + " set from "
@@ -174,6 +180,13 @@ final class UndoCommands {
                     + ". Nothing was committed; review `undo report`, then run `undo commit --revision "
                     + undo.getRepairRevision() + "`");
         }
+    }
+
+    /** Returns false for a commit {@code request} that can only continue what has begun. */
+    private static boolean needsReview(Undo undo, ChangeUndo request) {
+        return UndoTransitions.awaitsCommit(undo.getState())
+                || (undo.getExtent().getKeepsOpen()
+                        && !undo.getExtent().getStagesList().contains(request.getStage()));
     }
 
     /** Returns whether a sender that shares the author's token and address may mean an earlier repair. */
@@ -199,7 +212,7 @@ final class UndoCommands {
     /** A filter change ends the range of the repair's filter without a new revision. */
     private void checkActiveFilter(Undo undo, ChangeUndo request) {
         long activeVersion = States.getActiveFilter(state).getVersion();
-        if (UndoTransitions.awaitsCommit(undo.getState())
+        if (needsReview(undo, request)
                 && request.hasActiveFilterVersion()
                 && request.getActiveFilterVersion() != activeVersion) {
             throw Refusals.createConflict("Nothing was committed: another filter has become active, version "

@@ -80,7 +80,8 @@ public final class UndoDirectives {
                             .isPresent())
                     .forEach(directive::addAdoptedOperations);
         }
-        if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY) {
+        if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY
+                || (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && undo.getAllowsUnavailable())) {
             directive.setReplaySequence(undo.getReplaySequence());
         }
         return directive

@@ -49,6 +49,9 @@ class StagedCommitsTest extends CommandsFixture {
 
         assertThat(getStateName()).isEqualTo("committed");
         assertThat(getRefusal(createChange(UNDO_ACTION_COMMIT))).contains("aborted after a stage");
+        Command.Builder otherRevision = createChange(UNDO_ACTION_COMMIT);
+        otherRevision.getChangeUndoBuilder().setRepairRevision(99);
+        assertThat(getRefusal(otherRevision)).contains("u1 is committed").doesNotContain("--revision");
         assertThat(new CommittedUndos(state.getUndosList()).isInForce(getUndo()))
                 .isTrue();
         runUndo(createOpening(
@@ -64,6 +67,40 @@ class StagedCommitsTest extends CommandsFixture {
         submit(createStage(1));
         endAllSteps();
         assertThat(getStateName()).isEqualTo("staged");
+    }
+
+    @Test
+    void continuationOfABlockedStageCannotCommitTheRest() {
+        Command.Builder rest = createChange(UNDO_ACTION_COMMIT);
+        rest.getChangeUndoBuilder().setAllowsUnavailable(true);
+        assertThat(getRefusal(rest)).contains("has not finished");
+
+        allowUnavailableShards();
+        rest.getChangeUndoBuilder().addSkippedAddresses("a@example.com");
+        assertThat(getRefusal(rest)).contains("has not finished");
+        submit(createChange(UndoAction.UNDO_ACTION_PAUSE));
+        assertThat(getRefusal(createChange(UNDO_ACTION_COMMIT))).contains("has not finished");
+    }
+
+    @Test
+    void commitAfterADegradedStageNeedsAReview() {
+        allowUnavailableShards();
+        actor = "bob";
+        assertThat(getRefusal(createChange(UNDO_ACTION_COMMIT))).contains("review `undo report`");
+        assertThat(getRefusal(createStage(10))).contains("review `undo report`");
+        submit(createStage(1));
+
+        Command.Builder rest = createChange(UNDO_ACTION_COMMIT);
+        rest.getChangeUndoBuilder()
+                .setRepairRevision(getUndo().getRepairRevision())
+                .setActiveFilterVersion(1);
+        assertThat(getRefusal(rest)).contains("another filter has become active");
+        rest.getChangeUndoBuilder()
+                .setActiveFilterVersion(RepairFilters.addForecast(state, getUndo())
+                        .getFilterForecast()
+                        .getActiveVersion());
+        submit(rest);
+        assertThat(getUndo().hasExtent()).isFalse();
     }
 
     @Test
@@ -83,6 +120,12 @@ class StagedCommitsTest extends CommandsFixture {
         rest.getChangeUndoBuilder().setRepairRevision(getUndo().getRepairRevision());
         submit(rest);
         assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
+    }
+
+    private void allowUnavailableShards() {
+        Command.Builder stage = createStage(1);
+        stage.getChangeUndoBuilder().setAllowsUnavailable(true);
+        submit(stage);
     }
 
     private static Command.Builder createStage(int percent) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_ABORT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
@@ -82,6 +85,72 @@ class ConcurrentUndoTest extends UndoFixture {
         runStep(1, UNDO_STEP_COMMIT);
         runStep(2, UNDO_STEP_COMMIT);
         assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+    }
+
+    @Test
+    void replayIncludesACutoverThatAStageOfAnotherUndoHasFollowed() {
+        createIncidents();
+        repairsByUndo.put(3L, Repair.getDefaultInstance());
+        runStep(1, UNDO_STEP_REPLAY);
+        commitStage(1, "other.example");
+        runStep(2, UNDO_STEP_REPLAY);
+        // The paused replay creates its plan, which includes undo 1 and lacks undo 2.
+        directive.setUndo(3).setRepair(repairsByUndo.get(3L)).setStep(UNDO_STEP_REPLAY);
+        call(ControlRequest.newBuilder()
+                .setDirectUndo(directive
+                        .setSequence(directive.getSequence() + 1)
+                        .clone()
+                        .setPaused(true)
+                        .setWaitMs(500)));
+
+        runStep(2, UNDO_STEP_COMMIT);
+        runStep(1, UNDO_STEP_COMMIT);
+
+        assertThat(runStep(3, UNDO_STEP_REPLAY).getTotals().getChanges()).isZero();
+    }
+
+    @Test
+    void previewOmitsAMailboxThatWasDormantInItsStage() {
+        activateFilter("discard;");
+        repairsByUndo.put(1L, createFilterRepair("keep;").build());
+        directive.setRewindPoint(createSnapshot());
+        runStep(1, UNDO_STEP_REPLAY);
+        commitStage(1, "");
+        deliverEmail("late");
+
+        InspectUndo.Builder inspect = InspectUndo.newBuilder().setUndo(1).setAddress(ADDRESS);
+        assertThat(call(ControlRequest.newBuilder().setInspectUndo(inspect))
+                        .getUndoMailbox()
+                        .getChangesJson())
+                .doesNotContain("late");
+        runStep(1, UNDO_STEP_COMMIT);
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void stagesCountNoAlias() {
+        ControlRequest.Builder alias = ControlRequest.newBuilder();
+        alias.getSetAliasBuilder().setAlias("sales@example.org").setMailbox(ADDRESS);
+        call(alias);
+        createIncidents();
+        runStep(1, UNDO_STEP_REPLAY);
+        commitStage(1, "example.org");
+
+        assertThat(runStep(1, UNDO_STEP_COMMIT).getMailboxesDone()).isOne();
+    }
+
+    /** An empty {@code domain} selects all. */
+    private void commitStage(long undo, String domain) {
+        CommitStage.Builder stage = directive
+                .getExtentBuilder()
+                .setKeepsOpen(true)
+                .addStagesBuilder()
+                .setPercent(100);
+        if (!domain.isEmpty()) {
+            stage.getScopeBuilder().addDomains(domain);
+        }
+        runStep(undo, UNDO_STEP_COMMIT);
+        directive.clearExtent();
     }
 
     private void createIncidents() {

@@ -231,7 +231,8 @@ class ConsoleIT {
         browser.showView("Repair");
         browser.waitForText(".notice", "is staged, so its repair is final");
 
-        String otherId = CLUSTER.run("undo", "rewind", "--to", point).required("id").asText();
+        String otherId =
+                CLUSTER.run("undo", "rewind", "--to", point).required("id").asText();
         browser.clickElement(".open-undos button", otherId);
         browser.waitForText(".notice", "has not been replayed yet");
         browser.showView("Repair");

@@ -29,8 +29,12 @@ public final class CommitStages {
 
     /** Returns the test for the addresses of the undo's scope that belong to the present step. */
     public static Predicate<String> createStepPredicate(UndoState state) {
-        return address -> CommitExtents.contains(state.getExtent(), address)
-                && !(state.hasFinishedExtent() && CommitExtents.contains(state.getFinishedExtent(), address));
+        return address -> CommitExtents.contains(state.getExtent(), address) && !isInFinishedStage(state, address);
+    }
+
+    /** No later step cuts such a mailbox over, even if it was dormant in its stage. */
+    public static boolean isInFinishedStage(UndoState state, String address) {
+        return state.hasFinishedExtent() && CommitExtents.contains(state.getFinishedExtent(), address);
     }
 
     /** Returns the extent after {@code directive}. It never shrinks, even if a recovered coordinator has lost a stage. */

@@ -59,7 +59,10 @@ public final class DirectiveApplier {
         }
     }
 
-    /** Refuses to commit another repair than the directive's, which a recovery of either side can leave replayed. */
+    /**
+     * Refuses to commit another repair than the directive's, which a recovery of either side can leave replayed. A shard that
+     * was unavailable can also have an earlier replay of an equal repair, which replaces fewer filter versions.
+     */
     public static void checkRepairReplayed(UndoDirective directive, UndoState current) {
         Repair.Builder expected = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
         if (current.getRepair().getStartsLate()) {
@@ -68,6 +71,7 @@ public final class DirectiveApplier {
         if (directive.getStep() == UNDO_STEP_COMMIT
                 && current.getStep() == UNDO_STEP_REPLAY
                 && (RescanRows.isPending(current)
+                        || directive.getReplaySequence() > current.getStepId()
                         || !expected.build().equals(current.getRepair().getRepair()))) {
             throw refuse(directive.getUndo(), "has not been replayed with its present repair");
         }

@@ -19,7 +19,7 @@ public final class ScopeMailboxes {
 
     private ScopeMailboxes() {}
 
-    /** Returns the ids of the accounts in {@code scope}, including aliases, in key order. */
+    /** Returns the ids of the mailboxes in {@code scope}, in key order. */
     public static List<MailboxId> listIds(ShardReader reader, UndoScope scope, BooleanSupplier isCancelled) {
         return listIds(reader, scope, _ -> true, isCancelled);
     }
@@ -43,8 +43,9 @@ public final class ScopeMailboxes {
                 throw new CancellationException("the step has stopped");
             }
             page.stream()
-                    .filter(account ->
-                            UndoScopes.contains(scope, account.address()) && isSelected.test(account.address()))
+                    .filter(account -> !account.isAlias()
+                            && UndoScopes.contains(scope, account.address())
+                            && isSelected.test(account.address()))
                     .forEach(account -> ids.add(account.id()));
             page = reader.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE);
         }

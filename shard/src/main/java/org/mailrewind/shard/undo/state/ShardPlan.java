@@ -113,16 +113,24 @@ public final class ShardPlan {
     }
 
     /** Returns whether an undo whose commit began after this plan was created has cut {@code mailbox} over. */
-    public boolean lacksLastCutover(StoredMailbox mailbox) {
-        long undo = mailbox.head.undos.lastUndo();
-        // The number of a verification's empty repair can be that of another undo.
-        boolean isKnown = undo == getUndo() ? !replayPlan.isVerification() : repairsByUndo.containsKey(undo);
-        return undo != 0
-                && !isKnown
-                && mailbox.getVersion() > createdPosition
-                && (UndoRows.findCommitted(mailbox.getShard(), undo) != null
-                        || UndoRows.listCommittingStates(mailbox.getShard()).stream()
-                                .anyMatch(state -> state.getRepair().getUndo() == undo));
+    public boolean lacksCutover(StoredMailbox mailbox) {
+        if (mailbox.getLastCutover() == 0) {
+            return false;
+        }
+        // The last cutover does not tell: a stage of a known undo can follow that of an unknown one.
+        boolean[] hasUnknownUndo = {false};
+        mailbox.getHistory()
+                .visitLayoutEntries(
+                        createdPosition,
+                        entry -> hasUnknownUndo[0] |= entry.getVerb().hasCutover()
+                                && !includesUndo(entry.getVerb().getCutover().getUndo()),
+                        _ -> {});
+        return hasUnknownUndo[0];
+    }
+
+    /** The number of a verification's empty repair can be that of another undo. */
+    private boolean includesUndo(long undo) {
+        return undo == getUndo() ? !replayPlan.isVerification() : repairsByUndo.containsKey(undo);
     }
 
     public ReplayPlan getReplayPlan() {

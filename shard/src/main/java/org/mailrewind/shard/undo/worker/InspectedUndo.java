@@ -8,6 +8,7 @@ import org.mailrewind.model.Address;
 import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.CommitStages;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
@@ -55,6 +56,7 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
     boolean willCutOver(String address) {
         return isOpen
                 && UndoScopes.contains(repair.getScope(), address)
+                && !CommitStages.isInFinishedStage(state, address)
                 && !state.getSkippedAddressesList().contains(address);
     }
 

@@ -261,11 +261,11 @@ public final class StepWorker {
         }
 
         private ShardPlan selectPlan(StoredMailbox mailbox) {
-            if (!plan.lacksLastCutover(mailbox)) {
+            if (!plan.lacksCutover(mailbox)) {
                 return plan;
             }
             ShardPlan selected = latestPlan;
-            if (selected.lacksLastCutover(mailbox)) {
+            if (selected.lacksCutover(mailbox)) {
                 selected = ShardPlan.create(view, state);
                 latestPlan = selected;
             }
