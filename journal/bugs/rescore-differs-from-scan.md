@@ -17,7 +17,7 @@ scores, because its sample missed them.
 
 With the first fix alone, 2 of 24 rescores committed wrong scores. With both, none of 48 did, and one was refused.
 
-**Limit.** That refusal had a negative symbol that was inserted both before and after the positive one of its group, which fits a limit that clips only
-in the scan's order. Only the sample catches that.
+**A third cause.** That refusal had a negative symbol that was inserted both before and after the positive one of its group, which fits a limit that clips only
+in the scan's order. A rescore now inserts negative scores last, so a limit clips in it if any order would.
 
-**Tests.** `RelayGuideIT.rescoreEvaluatesCompositesOfPostfilterSymbols` and `rescoreScansWhatAGroupLimitClips`.
+**Tests.** `RelayGuideIT.rescoreEvaluatesCompositesOfPostfilterSymbols`, `rescoreScansWhatAGroupLimitClips` and `rescoreScansWhatAGroupLimitClipsOnlyInTheOrderOfTheScan`.

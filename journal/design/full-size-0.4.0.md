@@ -37,3 +37,8 @@ the log 5, compilation 4. Other tenants took 0.2 cores on average, and up to 3 o
 
 - The plan was to restore a snapshot before each undo. Its hard links would have filled the disks, so only the first undo is a first undo.
 - The load was refused about 147,000 times per 31 million verbs as `overloaded`, and retried.
+
+## The release candidate
+
+**Question.** The run above predates staged commits, the release's fixes and [two speed changes](five-nodes-0.4.0.md), and lacked disk space for its segments.
+Five nodes cannot show stragglers or 320 shards under one coordinator. Is the candidate right at full size, and how long does it take with whole segments?

@@ -95,6 +95,7 @@ end
 -- Returns false if a symbol's multiplier is unknown and matters, or if a group limit clips a score. The record merges
 -- a symbol's insertions, whose order decides how the symbols share the limit.
 local function insert_symbols(task, result_name, text, weights_by_name)
+  local symbols, negative_symbols = {}, {}
   for name, multiplier, option_text in text:gmatch('([^\31]+)\31([^\30\31]+)([^\30]*)\30') do
     local weight = weights_by_name[name] or configuration.get_weight(name)
     weights_by_name[name] = weight
@@ -105,8 +106,16 @@ local function insert_symbols(task, result_name, text, weights_by_name)
     for option in option_text:gmatch('\31([^\31]*)') do
       options[#options + 1] = option
     end
-    task:insert_result_named(result_name, name, tonumber(multiplier) or 1, options)
-    if weight ~= 0 and is_clipped(task, result_name, name, weight * tonumber(multiplier)) then
+    local symbol = { name = name, weight = weight, multiplier = tonumber(multiplier) or 1, options = options }
+    table.insert(weight * symbol.multiplier < 0 and negative_symbols or symbols, symbol)
+  end
+  -- With the negative scores last, a limit clips here if it would in any order.
+  for _, symbol in ipairs(negative_symbols) do
+    symbols[#symbols + 1] = symbol
+  end
+  for _, symbol in ipairs(symbols) do
+    task:insert_result_named(result_name, symbol.name, symbol.multiplier, symbol.options)
+    if symbol.weight ~= 0 and is_clipped(task, result_name, symbol.name, symbol.weight * symbol.multiplier) then
       return false
     end
   end

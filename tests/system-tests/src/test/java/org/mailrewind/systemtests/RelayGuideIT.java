@@ -264,6 +264,24 @@ class RelayGuideIT {
     }
 
     @Test
+    void rescoreScansWhatAGroupLimitClipsOnlyInTheOrderOfTheScan() throws Exception {
+        String user = CLUSTER.createMailbox();
+        sendEmail(List.of(user), Emails.build(user, "Repeated"));
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        // A scan adds -6, 20 clipped to 14, and -6. With both negative insertions first, the total would be 8.
+        restartRspamd(0.5, RspamdInstance.KEY, """
+                group "limited" { max_score = 8; symbols { REPEATED { weight = -6; } INTERLEAVED { weight = 20; } } }
+                """);
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("Repeated", "Lunch");
+        }
+    }
+
+    @Test
     void rescoreScansWhatItWouldDiscard() throws Exception {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Newsletter"));
