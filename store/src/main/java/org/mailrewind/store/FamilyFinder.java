@@ -1,6 +1,7 @@
 package org.mailrewind.store;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,16 +10,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MessageId;
 
-/** Finds the live messages of families for one command, with bounded work. A message that it misses can only cause an unneeded return. */
+/** Finds the live messages of families for one command. Unless a method says otherwise, its work is bounded, so it can miss a message. */
 public final class FamilyFinder {
     /** A scan of this many message rows occupies the apply thread for about 0.1 s. */
-    private static final int MAX_SCANNED_ROW_COUNT = 200_000;
+    public static final int MAX_SCANNED_ROW_COUNT = 200_000;
 
     private final StoredMailbox mailbox;
     private final Map<EmailId, ByteString> digestsByEmail = new HashMap<>();
@@ -43,21 +46,38 @@ public final class FamilyFinder {
 
     /** Maps the email of each of {@code members}, which need no guard, to the messages with its bytes and those that share their guards. */
     public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members) {
-        return findFamilies(members.stream().map(StoredMessage::emailId).toList(), members);
+        return findFamilies(
+                members.stream().map(StoredMessage::emailId).toList(),
+                search -> search.findMessages(members, MAX_SCANNED_ROW_COUNT));
     }
 
     /** Like {@link #findFamilies(Collection)}, for stored emails that need not have a message. */
     public Map<EmailId, List<StoredMessage>> findEmailFamilies(Collection<EmailId> ids) {
-        return findFamilies(ids, List.of());
+        return findFamilies(ids, search -> search.findMessages(List.of(), MAX_SCANNED_ROW_COUNT));
     }
 
-    private Map<EmailId, List<StoredMessage>> findFamilies(Collection<EmailId> ids, Collection<StoredMessage> members) {
+    /**
+     * Like {@link #findEmailFamilies}, but it can scan the whole mailbox, so it must not run on the apply thread.
+     *
+     * @param listener receives each message that the search retains
+     */
+    public Map<EmailId, List<StoredMessage>> findCompleteFamilies(
+            Collection<EmailId> ids, Consumer<StoredMessage> listener) {
+        return findFamilies(ids, search -> {
+            List<StoredMessage> messages = new ArrayList<>();
+            search.visitMessages(List.of(), Long.MAX_VALUE, listener.andThen(messages::add));
+            return messages;
+        });
+    }
+
+    private Map<EmailId, List<StoredMessage>> findFamilies(
+            Collection<EmailId> ids, Function<EmailMessageSearch, List<StoredMessage>> runSearch) {
         Map<EmailId, Set<EmailId>> equalIdsByEmail = new HashMap<>();
         ids.forEach(id -> equalIdsByEmail.computeIfAbsent(id, this::listEqualEmailIds));
         Set<EmailId> emailIds =
                 equalIdsByEmail.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
-        Map<EmailId, List<StoredMessage>> messagesByEmail = new EmailMessageSearch(mailbox, emailIds)
-                .findMessages(members, MAX_SCANNED_ROW_COUNT).stream()
+        Map<EmailId, List<StoredMessage>> messagesByEmail =
+                runSearch.apply(new EmailMessageSearch(mailbox, emailIds)).stream()
                         .collect(Collectors.groupingBy(StoredMessage::emailId));
         Map<EmailId, List<StoredMessage>> families = new HashMap<>();
         equalIdsByEmail.forEach((emailId, equalIds) -> {

@@ -16,6 +16,7 @@ import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.StoredOperation;
@@ -53,18 +54,23 @@ public final class RestoreCommands {
                 && !mailbox.isDeleted()
                 && mailbox.getLastCutover() == command.getLastCutover()) {
             VerbLog log = new VerbLog(shard, mailbox, ByteString.EMPTY, id);
-            shard.putOperation(id, operation.addRemoved(restoreMessages(log, command.getRestore())));
+            shard.putOperation(id, operation.addRemoved(restoreMessages(log, command)));
         }
         return ControlResponse.getDefaultInstance();
     }
 
     /** Returns the number of restored messages. */
-    private static int restoreMessages(VerbLog log, Restore selected) {
+    private static int restoreMessages(VerbLog log, RestoreMessages command) {
+        Restore selected = command.getRestore();
         MailboxWriter mailbox = log.mailbox();
         String destination = selected.getDestination();
         List<EmailId> storedIds = selected.getMessagesList().stream()
                 .map(message -> new EmailId(message.getEmailId()))
-                .filter(id -> mailbox.getEmails().find(id) != null)
+                .filter(id -> {
+                    StoredEmail email = mailbox.getEmails().find(id);
+                    return email != null
+                            && email.usage().messageCount() <= command.getMessageCountsOrDefault(id.value(), 0);
+                })
                 .toList();
         Map<EmailId, List<StoredMessage>> families = new FamilyFinder(mailbox).findEmailFamilies(storedIds);
         Restore.Builder restore = Restore.newBuilder().setDestination(destination);

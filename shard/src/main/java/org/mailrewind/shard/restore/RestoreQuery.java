@@ -60,9 +60,17 @@ public final class RestoreQuery {
                             .setOperationId(request.getOperationId())
                             .setLastCutover(selection.mailbox.getLastCutover())
                             .setRestore(restore)
+                            .putAllMessageCounts(collectMessageCounts(selection, restore))
                             .build())
                     .toList();
         }
+    }
+
+    private static Map<Long, Long> collectMessageCounts(RestoreSelection selection, Restore.Builder restore) {
+        return restore.getMessagesList().stream()
+                .map(RestoredMessage::getEmailId)
+                .filter(id -> selection.getLiveMessageCount(id) > 0)
+                .collect(Collectors.toMap(id -> id, selection::getLiveMessageCount));
     }
 
     private static List<Restore.Builder> splitIntoVerbs(String destination, List<RemovedMessage> messages) {

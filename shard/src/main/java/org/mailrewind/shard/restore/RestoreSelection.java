@@ -13,6 +13,7 @@ import org.mailrewind.client.proto.Removal;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryMeter;
@@ -27,6 +28,8 @@ import org.mailrewind.store.StoredMessage;
 
 /** What a restore adds to one mailbox: each missing family's last matching removal, and the deleted folders. */
 final class RestoreSelection {
+    private static final int LIVE_MESSAGE_SIZE_BYTES = 300;
+
     /** What two emails with equal bytes have in common. */
     private record ContentKey(long messageIdHash, int bodySizeBytes) {}
 
@@ -59,7 +62,7 @@ final class RestoreSelection {
         deletedFolders
                 .entrySet()
                 .removeIf(entry -> !matchesRequest(entry.getKey(), entry.getValue()) || isExisting(entry.getKey()));
-        addMissingMessages(selectLastRemovals());
+        addMissingMessages(selectLastRemovals(), memory);
     }
 
     String getDestination(RemovedMessage message) {
@@ -72,6 +75,10 @@ final class RestoreSelection {
 
     int getSizeBytes(RemovedMessage message) {
         return getEmail(message.emailId()).sizeBytes();
+    }
+
+    long getLiveMessageCount(long emailId) {
+        return getEmail(new EmailId(emailId)).usage().messageCount();
     }
 
     /** Throws {@link RefusedException} if the messages do not fit. */
@@ -101,13 +108,16 @@ final class RestoreSelection {
         return selected;
     }
 
-    private void addMissingMessages(List<RemovedMessage> selected) {
+    private void addMissingMessages(List<RemovedMessage> selected, MemoryMeter memory) {
         Set<EmailId> emailIds = new HashSet<>(history.getLinkedIds());
         history.getLinkedIds().forEach(id -> emailIds.add(history.getFirstId(id)));
         selected.forEach(message -> emailIds.add(message.emailId()));
         emailIds.removeIf(id -> findEmail(id) == null);
         Map<EmailId, List<StoredMessage>> liveMessagesByFamily = new HashMap<>();
-        finder.findEmailFamilies(emailIds).forEach((id, live) -> {
+        // A restore ends when a selection is empty, so a missed message would be restored again without end.
+        Map<EmailId, List<StoredMessage>> families = finder.findCompleteFamilies(
+                emailIds, live -> memory.accept(LIVE_MESSAGE_SIZE_BYTES + Flags.estimateKeywordBytes(live.flags())));
+        families.forEach((id, live) -> {
             if (!live.isEmpty()) {
                 liveMessagesByFamily
                         .computeIfAbsent(getFamilyId(id), _ -> new ArrayList<>(1))

@@ -1,0 +1,57 @@
+package org.mailrewind.shard.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.addFlags;
+import static org.mailrewind.shard.machine.Requests.copy;
+import static org.mailrewind.shard.machine.Requests.expunge;
+import static org.mailrewind.shard.machine.Requests.select;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.MailboxClient;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.RestoreRequest;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.shard.proto.RestoreMessages;
+import org.mailrewind.shard.restore.RestoreQuery;
+import org.mailrewind.store.FamilyFinder;
+
+class RestoreCommandsTest extends ShardFixture {
+    private static final RestoreRequest REQUEST = RestoreRequest.newBuilder()
+            .setOperationId(1)
+            .setAddress(Requests.ADDRESS)
+            .build();
+
+    @Test
+    void restoreAddsOneMessageToAMailboxThatExceedsTheScanLimit() {
+        shard.deliverMany(MailboxClient.PAGE_MESSAGE_COUNT, "Junk");
+        while (shard.getFolder("INBOX").getMessageCount() <= FamilyFinder.MAX_SCANNED_ROW_COUNT) {
+            shard.write(copy(selectAll("Junk"), "INBOX"));
+        }
+        shard.deliverMany(1, "Archive");
+        shard.write(copy(selectAll("Archive"), "Trash"));
+        shard.write(addFlags(selectAll("Archive"), "\\Deleted"));
+        shard.write(expunge(selectAll("Archive")));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+        RestoreMessages command = selectCommands().getFirst();
+
+        shard.apply(Command.newBuilder().setRestore(command));
+
+        assertThat(shard.listMessages("Archive")).hasSize(1);
+        assertThat(selectCommands()).isEmpty();
+
+        // A retried page, or a concurrent restore, logs a command that was selected before the first one applied.
+        shard.apply(Command.newBuilder().setRestore(command));
+
+        assertThat(shard.listMessages("Archive")).hasSize(1);
+    }
+
+    private List<RestoreMessages> selectCommands() {
+        return shard.read(view -> RestoreQuery.selectPage(view, REQUEST));
+    }
+
+    private Selection.Builder selectAll(String folder) {
+        return select(shard.getFolder(folder).getId(), UidSet.ALL);
+    }
+}
