@@ -20,3 +20,8 @@ longer than a leadership lasts makes no progress. Cutovers that have finished st
 **Why it stays.** No time limit can hold for every load, because the undo needs a fixed amount of processor time. Resuming one mailbox's
 work under a new leader would need its replay state in the log, which is a new design. The undo stays open and resumes, as P7 promises, and
 no mail is at risk.
+
+## In the campaigns of 0.4.0
+
+Seeds 22 and 4001 met it when three clusters and a build shared 8 cores. In seed 22 the slow-node detector marked whichever node led the busiest shard,
+because that work made it an outlier. The shard changed its leader 13 times in 2 minutes. Not tried: keeping a leadership whose last move made its new node slow too.

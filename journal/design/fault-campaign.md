@@ -265,3 +265,58 @@ timing, so the main evidence for each fix is a unit test that fails without it.
 One run of `campaign --seed 7 --minutes 1 --faults FORCED_RECOVERY,DAMAGED_LOG_TAIL_WITH_RESUME` logged nothing for 68 s after its
 twelfth fault, a damaged log tail, and was then ended by an outer timeout. The nodes' logs were not kept. A second run passed its 13
 faults, none of which took over 23 s. That does not explain the first.
+
+## Release 0.4.0
+
+A fifth author, a model that wrote none of the product, listed the promises of the brief and the manual, and extended the harness.
+
+| Promise | Source | Under faults |
+| --- | --- | --- |
+| P1 to P7, and the other rows of `reliability.md` | Brief, `reliability.md` | `campaign`, as before |
+| An undo is invisible until its commit, can be revised, stays in its scope, can be reverted and verifies | `undo.md` | `campaign`, as before |
+| A stage changes its mailboxes and no others, and they use its filter at once | `undo.md` | New: `--partial-commits`, `overlap` |
+| An abort keeps the stages, and those can be reverted | `undo.md` | New: `overlap`. No run of `--partial-commits` drew it. |
+| With `--allow-unavailable` the running shards are repaired, and the others when they return | `undo.md` | New: `--partial-commits` |
+| A mailbox gets both of two overlapping repairs, in either order; any recent undo can be reverted | `undo.md` | New: `overlap` |
+| Two undos cannot judge the same deliveries; `--skip`; `undo pause` | `undo.md` | No; pauses only in `observe` |
+| A user's script runs after the site filter, and a replay uses the script of that time | `user-filters.md` | New: `overlap` |
+| `--user-filter` repairs the mail and activates its script | `outgoing-mail.md` | New: `overlap` |
+| A failed script files into INBOX; ManageSieve; `vacation` and `reject` | `user-filters.md` | No |
+| A forward is sent, and repeated only after a lost answer | `outgoing-mail.md` | `campaign`, as before |
+| The relay's refusals; an undo withdraws unsent mail and lists sent mail | `outgoing-mail.md` | No |
+| The backup has what was acknowledged before `backup create`; `--at` restores an instant; any number of nodes can restore it; instants after a gap are complete | `cluster-backup.md` | New: `--backup`, `overlap` |
+| A restore finishes a running commit | `design/backup.md` | The checks allow for it, but the runs do not record whether a copy had one. |
+| A slow store delays no mail; a restore raises UIDVALIDITY and sends no queued mail; erasure | `cluster-backup.md` | No |
+| `mailbox restore` is exact, survives faults and adds nothing twice; purges, deletions and clients can be cancelled | `deleted-mail.md` | `campaign`, as before |
+| A cancelled import or restore; helpdesk tokens | `deleted-mail.md` | No |
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How to judge overlapping undos | Each repair sets its own keyword, and each keyword is checked as a register. | The generations of `campaign`: they need one order of all commits. |
+| How to judge a restored cluster | Its reads get the interval of `backup create`, and the existing checkers judge them. | Stopping the clients first, which hides the races. |
+| When the backup must have a write | If it was acknowledged before `backup create` began, as the command's help says. | Before it returned: mail keeps arriving while the command exits. |
+| How to lose the cluster | Hard links to the store's objects, the runs first. One round then gives many recovery points. | Destroying the cluster, which gives one. |
+
+| Product | Command | Faults | Undos | Result |
+| --- | --- | --- | --- | --- |
+| de778689 | `campaign --seed 22 --storage-nodes 5` | 14 | 3 | A [rewind took 68 s](../bugs/scope-check-of-an-undo.md), and then [H3](../bugs/H3-undo-on-overloaded-machine.md). The record was right. |
+| de778689 | `campaign --seed 4001` | 17 | 3 | H3, with 1,252 of 1,253 mailboxes done. The record was right. That revert deleted a mailbox, so the runner also reported that it could not read it. |
+| de778689 | `overlap --seed 4101` | | | The runner failed in its first restore. Not counted. |
+| de778689 | `overlap --seed 4102 --rounds 2` | 14 | 256 | Passed, with 6 restores |
+| bec8fed5, with the scope's fix | `overlap --seed 4103 --rounds 2`, with 11 kinds of crash, partition and lost disk | 22 | 295 | Passed, with 6 restores |
+| The same | `campaign --seed 4201`, with the options below, 200 background mailboxes and 2,500 emails in the large one | 13 | 5 | P6, below. The record was right; the runner then skipped the restores, which it no longer does. |
+| 57f12a61, with that fix | The same with `--seed 4202`, and 9 kinds of crash, partition and lost disk | 15 | 5 | Passed, with 3 restores |
+| The same | `overlap --seed 4104 --rounds 1 --storage-nodes 5` | 9 | 194 | Passed, with 3 restores |
+| The same | `campaign --seed 4314 --faults KILL,POWER_LOSS`, with those options, 100 background mailboxes and no large one | 6 | 5 | Passed, with 3 restores. The seed was chosen for its three undos with stopped shards. |
+| The same | `campaign --seed 22 --storage-nodes 5`, mostly alone on the cores | 14 | 5 | Passed, and the rewind took 0.8 s. The lower load helped too, so this does not show that H3 is gone. |
+| The same | `suite` and `control` | 17 and 9 | 10 | Passed |
+
+Those options are `--storage-nodes 5 --partial-commits --backup`.
+
+Running three clusters on 8 cores was a mistake: it cost two campaigns their last undos, and showed only H3 again.
+
+### P6 in seed 4201
+
+An `overlap` run and a bug test shared the cores, and leaders changed without a fault. All 25 slow writes were deliveries, and all were acknowledged. The record
+has no sizes, so the cause is inferred: an upload may go on for 1.4 s, and the command that stores the email then has its own 2 s. The slowest took 3,404 ms.
+Ending that command at 2 s would turn a late 250 into a closed connection with an unknown outcome, so it is listed as `upload-time` instead.
