@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.segment.SegmentIndex.Run;
 import org.mailrewind.store.text.TextIndex;
+import org.mailrewind.store.kv.StorageFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,7 @@ public final class ReplaySegments {
         for (File file : Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
             ReplaySegment segment = ReplaySegment.parsePath(file.toPath());
             if (segment == null || segment.endPosition > position || segment.endPosition <= segment.startPosition) {
-                deleteFile(file.toPath());
+                StorageFiles.deleteFileOrWarn(file.toPath());
             } else {
                 addSegment(segment);
             }
@@ -141,14 +142,6 @@ public final class ReplaySegments {
         next.addAll(added);
         next.sort(Comparator.comparingLong(segment -> segment.startPosition));
         segments = List.copyOf(next);
-        previous.stream().filter(isDeleted).forEach(segment -> deleteFile(segment.path));
-    }
-
-    private static void deleteFile(Path path) {
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException e) {
-            LOG.warn("Cannot delete {} before the next start", path, e);
-        }
+        previous.stream().filter(isDeleted).forEach(segment -> StorageFiles.deleteFileOrWarn(segment.path));
     }
 }

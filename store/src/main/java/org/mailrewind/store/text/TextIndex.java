@@ -17,6 +17,7 @@ import org.mailrewind.mime.TextQuery;
 import org.mailrewind.mime.TextQuery.Answer;
 import org.mailrewind.mime.TextSummary;
 import org.mailrewind.store.text.TextIndexFile.Answers;
+import org.mailrewind.store.kv.StorageFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ public final class TextIndex {
                     && Long.parseLong(prefix) < position / POSITIONS_PER_FILE) {
                 entries.put(Long.parseLong(prefix), new Entry(file.length(), new WeakHashMap<>()));
             } else {
-                deleteFile(file.toPath());
+                StorageFiles.deleteFileOrWarn(file.toPath());
             }
         }
     }
@@ -137,14 +138,6 @@ public final class TextIndex {
 
     private void removeFile(long fileIndex) {
         entries.remove(fileIndex);
-        deleteFile(getPath(fileIndex));
-    }
-
-    private static void deleteFile(Path path) {
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException e) {
-            LOG.warn("Cannot delete {} before the next start", path, e);
-        }
+        StorageFiles.deleteFileOrWarn(getPath(fileIndex));
     }
 }
