@@ -84,6 +84,12 @@ public final class UndoDirectives {
                 || (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && undo.getAllowsUnavailable())) {
             directive.setReplaySequence(undo.getReplaySequence());
         }
+        if (States.allowsConcurrentUndos(state)) {
+            directive.setMinVerificationSequence(state.getUndosList().stream()
+                    .filter(other -> other.getStepPending() && other.hasVerification())
+                    .mapToLong(Undo::getSequence)
+                    .reduce(undo.getSequence(), Math::min));
+        }
         return directive
                 .setUndo(undo.getId())
                 .setIsConcurrent(

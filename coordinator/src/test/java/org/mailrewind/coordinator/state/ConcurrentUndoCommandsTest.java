@@ -43,6 +43,20 @@ class ConcurrentUndoCommandsTest extends CommandsFixture {
     }
 
     @Test
+    void directiveReleasesAVerificationOnlyAfterItHasEnded() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        submit(createChange(UndoAction.UNDO_ACTION_VERIFY));
+        long sequence = getUndo().getSequence();
+        openUndo(CANCELLATION, "");
+        assertThat(createDirective().getMinVerificationSequence()).isEqualTo(sequence);
+
+        StepResult.Builder failure = StepResult.newBuilder().setSequence(sequence);
+        failure.getSummaryBuilder().addBlockedShards(0);
+        submit(Command.newBuilder().setStepEnded(failure));
+        assertThat(createDirective().getMinVerificationSequence()).isGreaterThan(sequence);
+    }
+
+    @Test
     void secondRepairOfTheSameDeliveriesIsRefused() {
         openUndo(
                 FILTER_REPAIR.toBuilder()

@@ -43,6 +43,23 @@ class ConcurrentUndoTest extends UndoFixture {
     }
 
     @Test
+    void droppedVerificationCanBeRepeated() {
+        createIncidents();
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(1, UNDO_STEP_COMMIT);
+        // A paused verification stays unfinished, like one with failed mailboxes.
+        directive.setStep(UndoStep.UNDO_STEP_VERIFY).setSequence(directive.getSequence() + 1);
+        call(ControlRequest.newBuilder().setDirectUndo(directive.clone().setPaused(true)));
+        directive.setMinVerificationSequence(directive.getSequence() + 1);
+        runStep(2, UNDO_STEP_REPLAY);
+
+        UndoProgress verification = runStep(1, UndoStep.UNDO_STEP_VERIFY);
+
+        assertThat(verification.getMailboxesDone()).isOne();
+        assertThat(verification.getTotals().getMailboxesChanged()).isZero();
+    }
+
+    @Test
     void abortLeavesTheOtherUndoOpen() {
         createIncidents();
         runStep(1, UNDO_STEP_REPLAY);

@@ -57,6 +57,17 @@ public final class DirectiveApplier {
             }
             applyNewDirective(directive, current, transaction, true);
         }
+        dropFailedVerifications(directive.getMinVerificationSequence(), transaction);
+    }
+
+    /** The states are deleted, because one that is marked as done would report that the verification has passed. */
+    private static void dropFailedVerifications(long minSequence, ShardTransaction transaction) {
+        for (UndoState state : UndoRows.listActiveStates(transaction.getReader())) {
+            if (state.getStep() == UndoStep.UNDO_STEP_VERIFY && state.getSequence() < minSequence) {
+                transaction.unpinHistory(getStepPin(state.getSlot()));
+                UndoRows.deleteState(transaction, state);
+            }
+        }
     }
 
     /**

@@ -144,6 +144,12 @@ public final class UndoRows {
         transaction.putRow(appendNumber(getStatePrefix(state), state.getSlot()), state.toByteString());
     }
 
+    static void deleteState(ShardTransaction transaction, UndoState state) {
+        long slot = state.getSlot();
+        transaction.deleteRow(slot == LEGACY_SLOT ? STATE_KEY : appendNumber(getStatePrefix(state), slot));
+        transaction.deleteRow(getResultsKey(slot));
+    }
+
     private static void deleteOldestEndedStates(ShardTransaction transaction) {
         List<Long> slots = listNumbers(transaction.getReader(), ENDED_STATE_PREFIX, Integer.MAX_VALUE);
         for (long slot : slots.subList(0, Math.max(0, slots.size() - MAX_ENDED_STATE_COUNT))) {
