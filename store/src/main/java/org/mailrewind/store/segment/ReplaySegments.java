@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,9 +11,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.store.kv.StorageFiles;
 import org.mailrewind.store.segment.SegmentIndex.Run;
 import org.mailrewind.store.text.TextIndex;
-import org.mailrewind.store.kv.StorageFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

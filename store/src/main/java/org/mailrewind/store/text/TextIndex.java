@@ -16,8 +16,8 @@ import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.TextQuery;
 import org.mailrewind.mime.TextQuery.Answer;
 import org.mailrewind.mime.TextSummary;
-import org.mailrewind.store.text.TextIndexFile.Answers;
 import org.mailrewind.store.kv.StorageFiles;
+import org.mailrewind.store.text.TextIndexFile.Answers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
