@@ -2,6 +2,8 @@ package org.mailrewind.shard.restore;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,9 +50,13 @@ final class RemovalHistory {
     /** Oldest first. */
     final List<RemovedMessage> messages = new ArrayList<>();
 
+    /** The emails that the restore with {@code operationId} has already brought back. */
+    final LongList restoredEmailIds = new LongArrayList();
+
     private final StoredMailbox mailbox;
     private final MemoryMeter memory;
     private final long sinceMs;
+    private final long operationId;
     private final Map<String, FolderName> namesByValue = new HashMap<>();
     private final Map<String, Removal> deletionsByFolder = new TreeMap<>();
     private final Set<String> recreatedFolders = new HashSet<>();
@@ -60,7 +66,8 @@ final class RemovalHistory {
     private final Set<Long> cancelledOperations = new HashSet<>();
 
     /** @param sinceMs earlier removals are omitted, which bounds the memory */
-    RemovalHistory(StoredMailbox mailbox, long sinceMs, MemoryMeter memory) {
+    RemovalHistory(StoredMailbox mailbox, long sinceMs, long operationId, MemoryMeter memory) {
+        this.operationId = operationId;
         this.sinceMs = sinceMs;
         this.mailbox = mailbox;
         this.memory = memory;
@@ -104,6 +111,9 @@ final class RemovalHistory {
             firstIdsByEmail.put(
                     new EmailId(record.getPosition()),
                     getFirstId(new EmailId(verb.getMessages(0).getEmailId())));
+        } else if (verb.hasRestore() && record.getOperationId() == operationId) {
+            memory.accept(2L * Long.BYTES * verb.getRestore().getMessagesCount());
+            verb.getRestore().getMessagesList().forEach(message -> restoredEmailIds.add(message.getEmailId()));
         } else if (verb.hasCutover()) {
             undos.add(verb.getCutover().getUndo());
         }

@@ -57,7 +57,7 @@ final class RestoreSelection {
         mailbox = Refusals.requireMailbox(
                 shard.findMailbox(MailboxId.of(new Address(request.getAddress()))), request.getAddress());
         finder = new FamilyFinder(mailbox);
-        history = new RemovalHistory(mailbox, request.getSinceMs(), memory);
+        history = new RemovalHistory(mailbox, request.getSinceMs(), request.getOperationId(), memory);
         deletedFolders = history.listDeletedFolders();
         deletedFolders
                 .entrySet()
@@ -91,6 +91,9 @@ final class RestoreSelection {
     private List<RemovedMessage> selectLastRemovals() {
         List<RemovedMessage> selected = new ArrayList<>();
         Set<EmailId> decidedIds = new HashSet<>();
+        // A client can move a restored message to a disposal folder before the next selection, which would restore it
+        // again.
+        history.restoredEmailIds.forEach(id -> decidedIds.add(getFamilyId(new EmailId(id))));
         for (RemovedMessage message : history.messages.reversed()) {
             if (history.isImportCancelled(message.emailId())) {
                 continue;
@@ -114,7 +117,7 @@ final class RestoreSelection {
         selected.forEach(message -> emailIds.add(message.emailId()));
         emailIds.removeIf(id -> findEmail(id) == null);
         Map<EmailId, List<StoredMessage>> liveMessagesByFamily = new HashMap<>();
-        // A restore ends when a selection is empty, so a missed message would be restored again without end.
+        // A missed message would be restored as a duplicate.
         Map<EmailId, List<StoredMessage>> families = finder.findCompleteFamilies(
                 emailIds, live -> memory.accept(LIVE_MESSAGE_SIZE_BYTES + Flags.estimateKeywordBytes(live.flags())));
         families.forEach((id, live) -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.copy;
 import static org.mailrewind.shard.machine.Requests.expunge;
+import static org.mailrewind.shard.machine.Requests.move;
 import static org.mailrewind.shard.machine.Requests.select;
 
 import java.util.List;
@@ -40,11 +41,30 @@ class RestoreCommandsTest extends ShardFixture {
 
         assertThat(shard.listMessages("Archive")).hasSize(1);
         assertThat(selectCommands()).isEmpty();
+        RestoreRequest repetition = REQUEST.toBuilder().setOperationId(2).build();
+        shard.apply(Command.newBuilder().setStartRestore(repetition));
+        assertThat(shard.<List<RestoreMessages>>read(view -> RestoreQuery.selectPage(view, repetition)))
+                .isEmpty();
 
         // A retried page, or a concurrent restore, logs a command that was selected before the first one applied.
         shard.apply(Command.newBuilder().setRestore(command));
 
         assertThat(shard.listMessages("Archive")).hasSize(1);
+    }
+
+    @Test
+    void restoreEndsAlthoughAClientDeletesTheRestoredMessages() {
+        shard.deliverMany(2, "INBOX");
+        shard.write(addFlags(selectAll("INBOX"), "\\Deleted"));
+        shard.write(expunge(selectAll("INBOX")));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+        shard.apply(Command.newBuilder().setRestore(selectCommands().getFirst()));
+
+        shard.write(addFlags(selectAll("INBOX"), "\\Deleted"));
+        assertThat(selectCommands()).isEmpty();
+
+        shard.write(move(selectAll("INBOX"), "Junk"));
+        assertThat(selectCommands()).isEmpty();
     }
 
     private List<RestoreMessages> selectCommands() {
