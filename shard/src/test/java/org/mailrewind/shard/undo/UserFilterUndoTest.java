@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.shard.machine.Requests;
@@ -192,6 +193,29 @@ class UserFilterUndoTest extends UserFilterFixture {
         assertThat(runUndo(repair).getMailboxesChanged()).isZero();
         assertThat(listMessages()).containsExactly("Archive: a", "Archive: b", "Archive: c");
         assertThat(countQueuedMail()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void userFilterBecomesActiveInADormantMailbox(boolean hasScript) {
+        if (hasScript) {
+            activateScript("discard;");
+        }
+        ScriptSet original = listScripts();
+        directive.setRewindPoint(createSnapshot());
+
+        assertThat(replayUndo(Repair.newBuilder().setUserFilterSource(EXTENSIONS + "fileinto \"Archive\";"))
+                        .getMailboxesChanged())
+                .isOne();
+        assertThat(runStep(UndoStep.UNDO_STEP_COMMIT).getTotals().getMailboxesChanged())
+                .isOne();
+        verifyUndo();
+
+        assertThat(listScripts().getActiveName()).isEqualTo("repaired-u1");
+        deliverEmail("a");
+        assertThat(listMessages()).containsExactly("Archive: a");
+        revertLastUndo();
+        assertThat(listScripts()).isEqualTo(original);
     }
 
     /** No filter discards, so each email must be in the mailbox or have reached the relay. Each undo is verified. */

@@ -13,7 +13,7 @@ public final class DormantMailboxes {
      * commit, on any replica, gives the same answer. Later deliveries were filtered by the commit's active filter.
      */
     public static boolean isDormant(StoredMailbox mailbox, UndoState state, ShardPlan plan) {
-        if (!state.hasCommitPosition()) {
+        if (!state.hasCommitPosition() || plan.changesDormantMailboxes()) {
             return false;
         }
         if (mailbox.getVersion() <= state.getCommitPosition()) {

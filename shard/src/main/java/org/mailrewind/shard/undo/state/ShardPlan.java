@@ -250,6 +250,11 @@ public final class ShardPlan {
         return repair.hasUserFilterSource() && !repair.hasUntil() ? repair.getUserFilterSource() : null;
     }
 
+    /** Returns whether the open repair can change a mailbox that has no verb in the window. */
+    public boolean changesDormantMailboxes() {
+        return findInstalledSource() != null;
+    }
+
     public long getRescanId(long undo) {
         return RescanRows.getRescanId(getRepair(undo));
     }

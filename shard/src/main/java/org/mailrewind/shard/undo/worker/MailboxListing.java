@@ -24,7 +24,8 @@ public record MailboxListing(List<MailboxId> ids, long dormantCount) {
     public static MailboxListing read(ShardView view, UndoState state, ShardPlan plan, BooleanSupplier isCancelled) {
         UndoScope scope = state.getRepair().getScope();
         // A verification trusts no derived file, and a commit at feature level RELEASE_0_1 cuts every mailbox over.
-        long[] writtenIds = state.getStep() == UndoStep.UNDO_STEP_REPLAY || state.hasCommitPosition()
+        boolean skipsDormant = state.getStep() == UndoStep.UNDO_STEP_REPLAY || state.hasCommitPosition();
+        long[] writtenIds = skipsDormant && !plan.changesDormantMailboxes()
                 ? view.findMailboxIdsWrittenAfter(plan.getStartPosition())
                 : null;
         if (writtenIds == null) {

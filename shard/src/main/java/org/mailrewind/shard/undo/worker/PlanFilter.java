@@ -45,13 +45,15 @@ final class PlanFilter implements RepairFilter {
     PlanFilter(ShardPlan plan) {
         this.plan = plan;
         this.repairedIds = new RepairedIds(plan.getStartPosition());
+        // A dormant mailbox has no catch-up, and its diff must still install the repair's script.
+        this.userFilter = plan.hasUserFilter() ? new UserFilterReplay(plan, repairedIds) : null;
     }
 
     /** @param changedEmailIds the emails that earlier cutovers changed, whose recorded verdicts no longer tell whether they will change again */
     void beginCatchUp(LiveMailboxAdapter live, LongSet changedEmailIds) {
         evaluator = new RepairEvaluator(plan, live, repairedIds);
         previouslyChangedEmailIds = changedEmailIds;
-        if (userFilter == null && (plan.hasUserFilter() || live.getMailbox().head.scriptPosition != 0)) {
+        if (userFilter == null && live.getMailbox().head.scriptPosition != 0) {
             userFilter = new UserFilterReplay(plan, repairedIds);
         }
         if (userFilter != null) {

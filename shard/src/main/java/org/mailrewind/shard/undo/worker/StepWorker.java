@@ -189,7 +189,7 @@ public final class StepWorker {
         }
 
         private MailboxResult replayMailbox(StoredMailbox mailbox) {
-            if (mailbox.getVersion() <= plan.getStartPosition()) {
+            if (mailbox.getVersion() <= plan.getStartPosition() && !plan.changesDormantMailboxes()) {
                 mailboxCount++;
                 return FINISHED;
             }
