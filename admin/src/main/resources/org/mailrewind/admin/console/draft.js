@@ -11,12 +11,13 @@ import { getOpenUndo, state } from "./monitor.js";
  * Lists are the text of their fields. `replacesFilter` is null until the operator chooses or edits the script.
  * `source` is null until then too, and stands for the active filter. `activeVersion` is the filter version that was
  * active when `source` was last edited. `sentAt` is when an undo got this `source`. `isPrepared` means that an event
- * selected the cancellations. `deselectedIds` are those that a new rewind point has dropped.
+ * selected the cancellations. `deselectedIds` are those that a new rewind point has dropped. `userFilter` comes
+ * from a repair that the command line set, and is sent unless `omitsUserFilter`.
  *
  * @typedef {{to: string, mailboxes: string, domains: string, replacesFilter: boolean | null, source: string | null,
  *   activeVersion: number | null, since: string, until: string, cancelOperations: string[], cancelClients: string,
  *   revertUndos: string[], rescan: boolean, rescore: boolean, rescanIf: string, sentAt?: string,
- *   isPrepared?: boolean, deselectedIds?: string[]}} Draft
+ *   isPrepared?: boolean, deselectedIds?: string[], userFilter?: string | null, omitsUserFilter?: boolean}} Draft
  */
 
 /**
@@ -85,6 +86,8 @@ export function createDraft({ to, mailboxes, domains, repair, repair_set_at: sen
     rescan: repair.rescan,
     rescore: repair.rescore,
     rescanIf: repair.rescan_if ?? "",
+    userFilter: repair.user_filter,
+    omitsUserFilter: false,
   };
 }
 
@@ -229,8 +232,15 @@ export function isRepairEmpty(draft) {
 }
 
 /** @param {Draft} draft */
-function hasOtherRepair({ cancelOperations, revertUndos, cancelClients, rescan }) {
-  return rescan || cancelOperations.length + revertUndos.length + splitList(cancelClients).length > 0;
+function hasOtherRepair(draft) {
+  const { cancelOperations, revertUndos, cancelClients, rescan } = draft;
+  const cancellationCount = cancelOperations.length + revertUndos.length + splitList(cancelClients).length;
+  return rescan || cancellationCount > 0 || findUserFilter(draft) !== null;
+}
+
+/** @param {Draft} draft */
+function findUserFilter({ userFilter = null, omitsUserFilter }) {
+  return omitsUserFilter ? null : userFilter;
 }
 
 /** @param {string} text */
@@ -251,6 +261,7 @@ export function buildRewindRequest(draft) {
 export function buildRepairRequest(draft) {
   return {
     filter: replacesFilter(draft) ? (draft.source ?? undefined) : null,
+    user_filter: findUserFilter(draft),
     since: addTimeZone(draft.since) || null,
     until: extendToEndOfSecond(draft.until) || null,
     cancel_operations: draft.cancelOperations.toSorted(),

@@ -17,7 +17,7 @@ import {
   renderPageHeader,
   requestConfirmation,
 } from "./components.js";
-import { createRegion, div, fieldset, legend, p, setContents, span, strong } from "./dom.js";
+import { createRegion, div, fieldset, legend, p, pre, setContents, span, strong } from "./dom.js";
 import { renderDraftNotices } from "./draft-notices.js";
 import {
   buildRepairRequest,
@@ -141,6 +141,21 @@ function renderCurrentCancellations(history, signal) {
   showOperations(history.operations);
   void pollOperations();
   return region.element;
+}
+
+function renderUserFilterRepair() {
+  const { userFilter = null, omitsUserFilter } = getDraft();
+  return (
+    userFilter !== null &&
+    renderCard(
+      "User's filter",
+      null,
+      renderCheckbox("Replace the user's script with this one", !omitsUserFilter, (checked) =>
+        updateDraft({ omitsUserFilter: !checked }),
+      ),
+      pre({ class: "script", tabindex: 0 }, userFilter),
+    )
+  );
 }
 
 /** Returns the notice of the cancellations that a new rewind point has dropped. Call `refresh` after each edit. */
@@ -337,7 +352,7 @@ export function renderRepairView({ signal, readOnly }) {
           renderScope(undo),
           renderCurrentCancellations(history, signal),
         ),
-        div({ oninput: filter.refresh }, renderRescanRepair()),
+        div({ class: "stack", oninput: filter.refresh }, renderUserFilterRepair(), renderRescanRepair()),
         filter.element,
       ];
     });

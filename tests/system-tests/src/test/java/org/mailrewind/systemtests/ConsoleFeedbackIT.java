@@ -202,6 +202,37 @@ class ConsoleFeedbackIT {
     }
 
     @Test
+    void revisionKeepsTheUserFilterUnlessItIsDeselected() throws Exception {
+        String address = CLUSTER.takeUnusedMailbox();
+        CLUSTER.run("undo", "rewind", "--to", CLUSTER.setFilter("keep;"), "--mailbox", address);
+        CLUSTER.run(
+                "undo",
+                "repair",
+                "--filter",
+                CLUSTER.writeFile("keep;"),
+                "--user-filter",
+                CLUSTER.writeFile("keep; # corrected"));
+        signIn(CLUSTER);
+        browser.showView("Repair");
+        browser.replaceValue("filter", "keep; stop;");
+
+        browser.clickElement("button", "Replay and preview");
+
+        browser.waitForText("h1", "Preview");
+        assertThat(CLUSTER.run("undo", "status").at("/repair/user_filter").asText())
+                .isEqualTo("keep; # corrected");
+        browser.waitForText("[aria-label='Mailbox before and after'] td", "repaired-u");
+
+        browser.showView("Repair");
+        browser.clickElement(".checkbox", "Replace the user's script");
+        browser.clickElement("button", "Replay and preview");
+
+        TestCluster.waitUntil(
+                "the repair has no user filter",
+                () -> CLUSTER.run("undo", "status").at("/repair/user_filter").isNull());
+    }
+
+    @Test
     void repairWithTheActiveScriptSaysThatItStaysActive() throws Exception {
         String point = CLUSTER.setFilter("discard;");
         CLUSTER.setFilter("keep; stop;");
