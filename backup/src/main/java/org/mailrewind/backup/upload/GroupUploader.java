@@ -86,6 +86,9 @@ final class GroupUploader {
         long committedMs = clock.millis();
         if (current == null || current.getLastIndex() + 1 < data.getFirstIndex() || endsInFuture(current)) {
             current = startRun();
+        } else if (current.getLastIndex() < committedIndex) {
+            // Pruning would never find the log batches of a run that the store lacks.
+            checkRunStored(current);
         }
         for (long index = current.getLastIndex() + 1; index <= committedIndex; ) {
             List<WalEntry> entries = data.readEntries(index, committedIndex, MAX_BATCH_BYTES);
@@ -124,10 +127,19 @@ final class GroupUploader {
         runs.stream().mapToLong(Run::getRetentionClockMs).max().ifPresent(retentionClock::resumeAt);
         if (!runs.isEmpty()
                 && !Epochs.isGapBetween(runs.getLast().getTerm(), term)
-                && runs.getLast().getLastIndex() <= group.getStatus().lastLogIndex()) {
+                && runs.getLast().getLastIndex() <= group.getStatus().lastLogIndex()
+                && hasLatestLog(runs.getLast())) {
             setStoredRun(runs.getLast());
         }
         return run;
+    }
+
+    /** In a copy of a store that was being written, the run's object can be newer than its log. */
+    private boolean hasLatestLog(Run candidate) {
+        long lastIndex = candidate.getLastIndex();
+        return candidate.getCheckpointsCount() == 0
+                || candidate.getCheckpointsList().getLast().getIndex() >= lastIndex
+                || backup.listLogRanges(candidate, lastIndex - 1).anyMatch(range -> range.firstIndex() <= lastIndex);
     }
 
     private synchronized void setStoredRun(@Nullable Run stored) {
@@ -279,13 +291,17 @@ final class GroupUploader {
 
     private synchronized Run updateRun(Run expected, UnaryOperator<Run.Builder> change) {
         Run.Builder builder = requireRun(expected).toBuilder();
-        // After the store was emptied, unmounted or mounted again, it lacks objects that the run in memory refers to.
+        checkRunStored(expected);
+        return storeRun(change.apply(builder));
+    }
+
+    /** After the store was emptied, unmounted or mounted again, it lacks objects that the run in memory refers to. */
+    private synchronized void checkRunStored(Run expected) {
         if (!backup.findRun(expected.getId()).equals(Optional.ofNullable(storedRun))) {
             setStoredRun(null);
             throw new BackupException("backup.url lacks the latest uploads of " + backup.groupId()
-                    + "; the backup continues from what it holds");
+                    + ", so it was emptied, unmounted or replaced; the backup continues from what it holds");
         }
-        return storeRun(change.apply(builder));
     }
 
     private synchronized Run storeRun(Run.Builder builder) {

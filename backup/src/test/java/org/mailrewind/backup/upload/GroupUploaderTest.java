@@ -22,10 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.proto.ClusterDescriptor;
 import org.mailrewind.backup.proto.GroupSource;
+import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.store.DirectoryStore;
 import org.mailrewind.backup.store.EncryptedStore;
@@ -73,6 +75,34 @@ final class GroupUploaderTest {
     }
 
     @Test
+    void newStoreGetsNoLogOfARunThatItLacks() throws IOException {
+        Run earlierRun = selectSource(nowMs).getRun();
+        FileUtils.deleteDirectory(store.toFile());
+
+        runCycles(3);
+
+        assertThat(backup.getGroup(GROUP).listLogRanges(earlierRun, 0)).isEmpty();
+    }
+
+    @Test
+    void runWhoseLatestLogIsMissingIsNotResumed() throws IOException {
+        GroupBackup group = backup.getGroup(GROUP);
+        Run copiedRun = selectSource(nowMs).getRun();
+        group.deleteLogBatch(copiedRun, new GroupBackup.LogRange(lastIndex, lastIndex));
+
+        uploader = createUploader();
+        runCycles(3);
+
+        GroupSource source = selectSource(nowMs);
+        assertThat(group.listLogRanges(source.getRun(), source.getCheckpoint().getIndex()))
+                .extracting(GroupBackup.LogRange::firstIndex)
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(source.getCheckpoint().getIndex() + 1, lastIndex)
+                                .boxed()
+                                .toList());
+    }
+
+    @Test
     void unmountedStoreKeepsItsHistory() throws IOException {
         Path mounted = Files.move(store, directory.resolve("mounted"));
         runCycles(3);
@@ -93,6 +123,8 @@ final class GroupUploaderTest {
 
         assertThatThrownBy(uploader::uploadLog).hasMessageContaining("mounted");
         assertThatThrownBy(createUploader()::uploadLog).hasMessageContaining("mounted");
+        assertThatThrownBy(() -> backup.putDescriptor(ClusterDescriptor.getDefaultInstance()))
+                .hasMessageContaining("mounted");
         assertThat(store).doesNotExist();
     }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
-import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.shard.machine.Requests;
