@@ -35,6 +35,7 @@ Each patch applies to the commit that it or its entry names.
 - [Checking the promises under faults](design/fault-campaign.md)
 - [Raising the feature level](design/feature-level.md)
 - [Figures of release 0.1.0](design/figures-0.1.0.md)
+- [Figures of release 0.2.0](design/figures-0.2.0.md)
 - [The full size and 120 nodes, for release 0.2.0](design/full-size-0.2.0.md)
 - [The full size, for release 0.4.0](design/full-size-0.4.0.md)
 - [Storing guards, and numbering cutovers](design/guards.md)

@@ -2,7 +2,7 @@
 
 **Problem.** Five nodes at the full load per node had taken 11.9 s in one run (undo-pacer.md). The goal of 10 s is for 40.
 
-**Result: missed.** Four first undos of 7b21a996 took 18.7 to 21.3 s (docs/reference/performance.md); release 0.1.0 took 42 to 47 s. The
+**Result: missed.** Four first undos of 7b21a996 took 18.7 to 21.3 s; release 0.1.0 took 42 to 47 s. The
 data was loaded by 1597d932, whose formats are the same. Two fixes to replica recovery followed these runs.
 
 ## Where the first run's time went
