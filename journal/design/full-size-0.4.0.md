@@ -42,3 +42,24 @@ the log 5, compilation 4. Other tenants took 0.2 cores on average, and up to 3 o
 
 **Question.** The run above predates staged commits, the release's fixes and [two speed changes](five-nodes-0.4.0.md), and lacked disk space for its segments.
 Five nodes cannot show stragglers or 320 shards under one coordinator. Is the candidate right at full size, and how long does it take with whole segments?
+
+**Result: right, but twice as slow as the run above, on busier hosts.** 40047203 loaded its own data, at 460,000 verbs/s. No mailbox was wrong and no command was
+refused in three undos, and `undo verify` of the last passed in 29 s. The run took 240 core-hours. Undos 1 and 3 followed a restart, with the page cache dropped.
+
+| Undo | Seconds | Client p99 (before), ms | Cores that other tenants took: mean; most | Nodes that lost over 2 | Workers, mean core-s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 33.0 | 172 (141) | 1.3; 4.2 | 8 | 49 |
+| 2 | 27.1 | 176 (148) | 1.3; 5.2 | 8 | 47 |
+| 3 | 38.5 | 211 (168) | 1.5; 4.5 | 13 | 55 |
+| Undo 1 of the earlier run | 17.3 | 87 | 0.2; 3 | | 35 |
+
+**The question about whole segments is still open,** and the two builds were not compared on equal hosts. What the samples show:
+
+- Three to five nodes were marked slow and gave up their shards, so others led up to one and a half times their share. In undo 1 the replay's tail took
+  about 7 s and the commit's 7 s. In undo 3 one node, which lost 2.6 cores and was not relieved, committed alone for the last 6 s.
+- The disks again had too little room: 3.9 to 6.8 GB free after the load. The restart made nodes delete a tenth of their segments, which took 22% of one node's
+  worker samples. `SegmentPlanner.evictedPosition` never falls, so a replica does not rebuild them when the space returns, until its next start.
+- That leaves about 38 core-seconds of workers per node, against 21 if the [five-node runs](five-nodes-0.4.0.md) are doubled. Cores that share a
+  hardware thread with a busy tenant would explain it. That was not measured.
+
+**What to change next.** Balance leaders by measured speed, instead of moving all or none of a node's shards. Let a shard with a long queue move during the commit.
