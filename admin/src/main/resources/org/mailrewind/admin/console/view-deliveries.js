@@ -182,7 +182,10 @@ class DeliveriesView {
       return undo
         ? renderNotice(
             "info",
-            span({}, `Undo ${undo.id} is open at ${undo.to}. ${nextStep}, or choose New undo above, before you select another point.`),
+            span(
+              {},
+              `Undo ${undo.id} is open at ${undo.to}. ${nextStep}, or choose New undo above, before you select another point.`,
+            ),
             renderLinkButton("#commit", "Show undo", "small"),
           )
         : this.#pointForm;
