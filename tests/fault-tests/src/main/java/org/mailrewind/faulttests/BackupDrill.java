@@ -14,8 +14,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -44,8 +46,11 @@ final class BackupDrill {
     private static final int MAX_PAUSE_MILLIS = 10_000;
     private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(1);
 
-    /** @param interval from the start of {@code backup create}, at {@code startTime}, until the copy was complete */
-    private record Copy(Path directory, Instant startTime, Interval interval) {}
+    /**
+     * @param interval from the start of {@code backup create}, at {@code startTime}, until the copy was complete
+     * @param prefersStartTime whether to restore {@code startTime} whenever the copy can
+     */
+    private record Copy(Path directory, Instant startTime, Interval interval, boolean prefersStartTime) {}
 
     /** Checks the records of {@link MailboxHistory#combineWithRestored}. */
     interface RestoreCheck {
@@ -87,11 +92,17 @@ final class BackupDrill {
         Waits.awaitTask(copying);
     }
 
-    /** Restores some of the copies, reads {@code mailboxes} in each, and deletes all copies. */
-    void checkRestores(List<MailboxHistory> mailboxes, RestoreCheck check) throws IOException {
+    /**
+     * Restores some of the copies, and an instant of one of {@code commits}. It reads {@code mailboxes} in each, and
+     * deletes all copies.
+     */
+    void checkRestores(List<MailboxHistory> mailboxes, List<Interval> commits, RestoreCheck check) throws IOException {
         report.addTotal("backups_created", copies.size());
+        Optional<Copy> duringCommit = copies.isEmpty() ? Optional.empty() : findLongestCommit(commits);
         Collections.shuffle(copies, random);
-        for (Copy copy : copies.subList(0, Math.min(RESTORE_COUNT, copies.size()))) {
+        List<Copy> selected = new ArrayList<>(copies.subList(0, Math.min(RESTORE_COUNT, copies.size())));
+        duringCommit.ifPresent(selected::add);
+        for (Copy copy : selected) {
             long violationCount = report.countViolations();
             check.checkMailboxes(restoreAndRead(copy, mailboxes));
             report.addTotal("backups_restored", 1);
@@ -104,6 +115,25 @@ final class BackupDrill {
         Programs.runProgram("rm", "-rf", COPIES_DIRECTORY);
     }
 
+    /** Returns the latest copy, dated back to the middle of the longest of {@code commits} that it contains. */
+    private Optional<Copy> findLongestCommit(List<Interval> commits) {
+        Copy latest = copies.getLast();
+        return commits.stream()
+                .filter(commit -> copies.getFirst().interval().precedes(commit) && commit.precedes(latest.interval()))
+                .max(Comparator.comparing(Interval::toDuration))
+                .map(commit -> {
+                    long middleNanos = commit.startNanos() + commit.toDuration().toNanos() / 2;
+                    Instant middleTime = latest.startTime()
+                            .minusNanos(latest.interval().startNanos() - middleNanos)
+                            .truncatedTo(ChronoUnit.MILLIS);
+                    return new Copy(
+                            latest.directory(),
+                            middleTime,
+                            new Interval(middleNanos, latest.interval().endNanos()),
+                            true);
+                });
+    }
+
     private Copy createCopy() throws IOException {
         long startNanos = System.nanoTime();
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
@@ -113,7 +143,7 @@ final class BackupDrill {
         Predicate<Path> isRun = file -> file.toString().contains("/runs/");
         linkObjects(directory, isRun);
         linkObjects(directory, isRun.negate());
-        return new Copy(directory, startTime, Interval.endNow(startNanos));
+        return new Copy(directory, startTime, Interval.endNow(startNanos), false);
     }
 
     private static void linkObjects(Path directory, Predicate<Path> selection) throws IOException {
@@ -161,12 +191,14 @@ final class BackupDrill {
                 "--set=backup.key_file=" + Sandbox.BACKUP_KEY_FILE);
         AdminClient restored = new AdminClient(launcher, cluster);
         try {
+            Instant restoreTime = Instant.now();
             Interval recoveryPoint = restoreCopy(restored, copy);
             Waits.waitUntil(
                     Promise.BACKUP_IS_RESTORABLE,
                     "a healthy restored cluster",
                     () -> restored.requireHealthy() && !restored.listFrontends().isEmpty());
             finishUndos(restored);
+            verifyResumedCommits(restored, restoreTime);
             List<MailboxHistory> contents = Workload.readMailboxes(
                     mailboxes.stream().map(MailboxHistory::address).toList(), restored.listFrontends());
             return IntStream.range(0, mailboxes.size())
@@ -192,7 +224,7 @@ final class BackupDrill {
             JsonNode status = new ObjectMapper().readTree(restored.runCommand("backup", "status", "--json"));
             boolean isRestorable = isWithin(copy.startTime(), status)
                     && status.required("gaps").valueStream().noneMatch(gap -> isWithin(copy.startTime(), gap));
-            boolean namesTime = isRestorable && random.nextBoolean();
+            boolean namesTime = isRestorable && (copy.prefersStartTime() || random.nextBoolean());
             LOG.info("Restoring {} {} from {}", namesTime ? "the start time of" : "all of", copy, status);
             if (!namesTime) {
                 restored.runCommand("backup", "restore");
@@ -209,6 +241,23 @@ final class BackupDrill {
     private static boolean isWithin(Instant time, JsonNode range) {
         return !time.isBefore(Instant.parse(range.required("start").asText()))
                 && !time.isAfter(Instant.parse(range.required("end").asText()));
+    }
+
+    /** Runs {@code undo verify} for the undos that {@code restored} has committed since {@code restoreTime}. */
+    private void verifyResumedCommits(AdminClient restored, Instant restoreTime) {
+        for (JsonNode undo : restored.get("/undos").required("undos")) {
+            if (undo.required("state").asText().equals("committed")
+                    && Instant.parse(undo.required("finished_at").asText()).isAfter(restoreTime)) {
+                LOG.info("Verifying {}, which the restored cluster has committed", undo.required("id"));
+                try {
+                    restored.runCommand(
+                            "undo", "verify", "--id", undo.required("id").asText());
+                } catch (IOException e) {
+                    throw new ViolationException(Promise.BACKUP_IS_RESTORABLE, e.toString());
+                }
+                report.addTotal("undos_committed_after_restore", 1);
+            }
+        }
     }
 
     /** Waits for the phases that were running at the recovery point, and aborts the undos that then remain open. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -202,7 +203,11 @@ final class Campaign {
         List<MailboxHistory> mailboxes = new ArrayList<>(round.mailboxes().listAll());
         mailboxes.remove(round.mailboxes().deleted());
         mailboxes.removeAll(round.mailboxes().reconfigured());
-        drill.checkRestores(mailboxes, restored -> checkMailboxes(restored, round, Checker.CONTENTS));
+        List<Interval> commits = round.timelines().undos().stream()
+                .map(UndoHistory::commit)
+                .filter(Objects::nonNull)
+                .toList();
+        drill.checkRestores(mailboxes, commits, restored -> checkMailboxes(restored, round, Checker.CONTENTS));
     }
 
     private static List<Violation> checkMailbox(MailboxHistory mailbox, Round round, List<Checker> checkers) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.fault.FaultKind;
+import org.mailrewind.faulttests.workload.RecordingRelay;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -158,10 +160,12 @@ public final class FaultTestCommand {
             AdminClient admin = new AdminClient(launcher, sandbox.getClientFile());
             Random random = new Random(seed);
             FaultInjector injector = createInjector(sandbox, admin, random);
-            OverlapCampaign campaign =
-                    new OverlapCampaign(admin, injector, createBackupDrill(admin), random, report, outputDirectory);
-            for (int number = 1; number <= roundCount && !report.hasViolations(); number++) {
-                campaign.runRound("round" + number, kinds == null ? List.of(FaultKind.values()) : kinds);
+            try (RecordingRelay relay = new RecordingRelay(Objects.requireNonNull(sandbox.getRelayAddress()))) {
+                OverlapCampaign campaign = new OverlapCampaign(
+                        admin, injector, createBackupDrill(admin), relay, random, report, outputDirectory);
+                for (int number = 1; number <= roundCount && !report.hasViolations(); number++) {
+                    campaign.runRound("round" + number, kinds == null ? List.of(FaultKind.values()) : kinds);
+                }
             }
         });
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,13 +24,18 @@ import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.fault.Fault;
 import org.mailrewind.faulttests.fault.FaultInjector;
 import org.mailrewind.faulttests.fault.FaultKind;
+import org.mailrewind.faulttests.history.AttributeChange;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Timelines;
+import org.mailrewind.faulttests.workload.ForwardingWorkload;
+import org.mailrewind.faulttests.workload.HijackedMailbox;
 import org.mailrewind.faulttests.workload.OverlapWorkload;
+import org.mailrewind.faulttests.workload.RecordingRelay;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs rounds in which five operators run undos on the same new mailboxes, while one fault follows another. */
+/** Runs rounds in which six operators run undos on new mailboxes, five on the same ones, while one fault follows another. */
 final class OverlapCampaign {
     private static final Logger LOG = LoggerFactory.getLogger(OverlapCampaign.class);
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(150);
@@ -42,6 +48,7 @@ final class OverlapCampaign {
     private final AdminClient admin;
     private final FaultInjector injector;
     private final BackupDrill backupDrill;
+    private final RecordingRelay relay;
     private final Random random;
     private final Report report;
     private final Path outputDirectory;
@@ -53,12 +60,14 @@ final class OverlapCampaign {
             AdminClient admin,
             FaultInjector injector,
             BackupDrill backupDrill,
+            RecordingRelay relay,
             Random random,
             Report report,
             Path outputDirectory) {
         this.admin = admin;
         this.injector = injector;
         this.backupDrill = backupDrill;
+        this.relay = relay;
         this.random = random;
         this.report = report;
         this.outputDirectory = outputDirectory;
@@ -83,6 +92,11 @@ final class OverlapCampaign {
             operators.add(operator);
             repeatAction(_ -> operator.cancelIntruder(host));
         }
+        List<HijackedMailbox> hijackedMailboxes = new CopyOnWriteArrayList<>();
+        OverlapOperator helpdesk = new OverlapOperator(admin, workload, List.of(), new Random(random.nextLong()));
+        operators.add(helpdesk);
+        repeatAction(
+                _ -> helpdesk.cancelHijacker("hijacked." + name + ".example").ifPresent(hijackedMailboxes::add));
         backupDrill.startCopying();
         try {
             injectFaults(faultKinds, mailboxes.getFirst().address());
@@ -100,7 +114,16 @@ final class OverlapCampaign {
             mailboxes.forEach(mailbox -> workload.readEverything(mailbox, new Random(random.nextLong())));
             mailboxes.forEach(report::countTraffic);
             checkMailboxes(mailboxes, Checker.IDENTIFIERS);
-            backupDrill.checkRestores(mailboxes, restored -> checkMailboxes(restored, List.of(Checker.IDENTITY)));
+            reportViolation(name, () -> ForwardingWorkload.waitForEmptyOutbox(admin));
+            hijackedMailboxes.forEach(
+                    mailbox -> reportViolation(name, () -> mailbox.checkCancellation(relay, report::addTotal)));
+            List<Interval> commits = mailboxes.stream()
+                    .flatMap(mailbox -> workload.getChanges(mailbox).stream())
+                    .filter(change -> change.since() != null)
+                    .map(AttributeChange::interval)
+                    .toList();
+            backupDrill.checkRestores(
+                    mailboxes, commits, restored -> checkMailboxes(restored, List.of(Checker.IDENTITY)));
         }
         LOG.info("Checked {}: {}", name, report.formatJson());
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,10 +18,12 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.history.AttributeChange;
 import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.MailboxHistory;
 import org.mailrewind.faulttests.history.Outcome;
+import org.mailrewind.faulttests.workload.HijackedMailbox;
 import org.mailrewind.faulttests.workload.OverlapWorkload;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,6 +138,25 @@ final class OverlapOperator {
             }
         }
         recordUndo(id, rewind, commitsByAddress, commit -> AttributeChange.createWrite(keyword, 0, commit, null));
+    }
+
+    /** Has a hijacker store a forward in a new mailbox, and cancels that. Returns the mailbox if the undo was run. */
+    Optional<HijackedMailbox> cancelHijacker(String domain) {
+        String address = "user" + LAST_NUMBER.incrementAndGet() + "@" + domain;
+        HijackedMailbox mailbox = new HijackedMailbox(admin, workload, address, new Random(random.nextLong()));
+        Snapshot since = createSnapshot();
+        if (!mailbox.storeOwnerAndHijackerScripts()) {
+            return Optional.empty();
+        }
+        mailbox.deliverDuringUndo(() -> {
+            String id = prepareUndo(
+                    Map.of("to", since.point(), "mailboxes", List.of(address)),
+                    Map.of("cancel_clients", List.of(Sandbox.HIJACKER_HOST)));
+            commitUndo(id, Map.of(), "committed");
+            verifyUndo(id);
+        });
+        countsByName.merge("undos_hijacker", 1L, Long::sum);
+        return Optional.of(mailbox);
     }
 
     private void replaceScript(MailboxHistory mailbox, int number) {

@@ -21,12 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class Sandbox {
     public static final int RPC_PORT = 7100;
     public static final int LMTP_PORT = 1024;
+    public static final int MANAGESIEVE_PORT = 4190;
 
     /** A second address of the clients' side, for the writes that an undo cancels. */
     public static final String INTRUDER_HOST = "192.0.2.253";
 
     /** A third address, for a second intruder whose undos overlap those of the first. */
     public static final String SECOND_INTRUDER_HOST = "192.0.2.252";
+
+    /** A fourth address, for changes of users' scripts that an undo cancels. */
+    public static final String HIJACKER_HOST = "192.0.2.251";
 
     static final String BRIDGE = "cluster";
 
@@ -67,6 +71,7 @@ public final class Sandbox {
         Programs.runProgram("ip", "address", "add", NETWORK + "254/24", "dev", BRIDGE);
         Programs.runProgram("ip", "address", "add", INTRUDER_HOST + "/24", "dev", BRIDGE);
         Programs.runProgram("ip", "address", "add", SECOND_INTRUDER_HOST + "/24", "dev", BRIDGE);
+        Programs.runProgram("ip", "address", "add", HIJACKER_HOST + "/24", "dev", BRIDGE);
         Files.createDirectories(BACKUP_DIRECTORY);
         if (hasBackup) {
             Programs.runProgram(launcher, "token", "create", BACKUP_KEY_FILE);
@@ -78,6 +83,9 @@ public final class Sandbox {
             client.append("  - http://").append(startStorageNode().getHost()).append(":7101\n");
         }
         Files.writeString(getClientFile(), client);
+        // Earlier releases have neither a relay nor this protocol.
+        String sieveListener =
+                relayAddress == null ? "" : "  - {protocol: managesieve, listen: \"HOST:" + MANAGESIEVE_PORT + "\"}\n";
         for (int number = 1; number <= FRONTEND_COUNT; number++) {
             frontends.add(startNode("frontend" + number, NETWORK + (240 + number), """
                     role: frontend
@@ -85,7 +93,7 @@ public final class Sandbox {
                       - {protocol: imap, listen: "HOST:1143"}
                       - {protocol: smtp, listen: "HOST:1025"}
                       - {protocol: lmtp, listen: "HOST:1024"}
-                    """));
+                    """ + sieveListener));
         }
         // Releases before 0.4.0 create the cluster by themselves.
         if (Programs.runProgram(initialLauncher, "cluster", "--help").contains(" init ")) {

@@ -60,14 +60,18 @@ public final class ForwardingWorkload implements AutoCloseable {
                 "the relay to have " + expectedChecksums.size() + " intact forwards",
                 () -> !expectedChecksums.isEmpty()
                         && relay.checksumsBySubject.entrySet().containsAll(expectedChecksums.entrySet()));
-        Waits.waitUntil(
-                Promise.FORWARDED_ONCE,
-                "an empty outbox",
-                () -> admin.get("/cluster").required("outbox_entries").asLong() == 0);
+        waitForEmptyOutbox(admin);
         if (!relay.repeatedSubjects.isEmpty()) {
             throw new ViolationException(
                     Promise.FORWARDED_ONCE, "sent again after the answer was logged: " + relay.repeatedSubjects);
         }
+    }
+
+    public static void waitForEmptyOutbox(AdminClient admin) {
+        Waits.waitUntil(
+                Promise.FORWARDED_ONCE,
+                "an empty outbox",
+                () -> admin.get("/cluster").required("outbox_entries").asLong() == 0);
     }
 
     /** Misfiled mail is forwarded only on some timelines, so undos queue and withdraw it. */

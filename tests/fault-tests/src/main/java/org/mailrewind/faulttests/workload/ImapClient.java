@@ -204,12 +204,16 @@ final class ImapClient implements Closeable {
     }
 
     /** Reads the attachment of the notice with {@code uid} in INBOX. */
-    Notice fetchNotice(long uid) throws IOException {
+    JsonNode fetchChanges(long uid) throws IOException {
         ensureSelected("INBOX");
         String attachment = requireOk("UID FETCH " + uid + " BODY.PEEK[2]").responses().stream()
                 .flatMap(response -> response.literals().stream())
                 .collect(Collectors.joining());
-        JsonNode notice = JSON.readTree(Base64.getMimeDecoder().decode(attachment));
+        return JSON.readTree(Base64.getMimeDecoder().decode(attachment));
+    }
+
+    Notice fetchNotice(long uid) throws IOException {
+        JsonNode notice = fetchChanges(uid);
         Map<String, Boolean> compensationBySubject = new HashMap<>();
         for (JsonNode change : notice.required("changes")) {
             compensationBySubject.merge(

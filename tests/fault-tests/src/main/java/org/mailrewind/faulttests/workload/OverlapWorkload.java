@@ -123,7 +123,7 @@ public final class OverlapWorkload {
         return write.outcome();
     }
 
-    private Frontend pickFrontend(Random random) {
+    Frontend pickFrontend(Random random) {
         return frontends.get(random.nextInt(frontends.size()));
     }
 }

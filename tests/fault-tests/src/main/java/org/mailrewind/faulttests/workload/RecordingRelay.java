@@ -10,23 +10,31 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.mailrewind.faulttests.check.Waits;
 
 /**
  * The cluster's relay. A node sends its next command only after the shard has logged the last answer, so mail that arrives
  * again after such a command was repeated without a cause.
  */
-final class RecordingRelay implements AutoCloseable {
+public final class RecordingRelay implements AutoCloseable {
+    /** Its {@code RCPT} is answered late, and one in four gets 451. */
+    static final String UNRELIABLE_RECIPIENT = "hijacker@example.org";
+
+    private static final int MAX_DELAY_MILLIS = 300;
+
     final Map<String, Long> checksumsBySubject = new ConcurrentHashMap<>();
     final Set<String> repeatedSubjects = ConcurrentHashMap.newKeySet();
 
     private final Set<String> confirmedSubjects = ConcurrentHashMap.newKeySet();
     private final ServerSocket server;
 
-    RecordingRelay(InetSocketAddress address) throws IOException {
+    public RecordingRelay(InetSocketAddress address) throws IOException {
         server = new ServerSocket(address.getPort(), 0, address.getAddress());
         acceptConnection();
     }
@@ -50,6 +58,13 @@ final class RecordingRelay implements AutoCloseable {
         while (true) {
             String command = readLine(input);
             confirmedSubjects.add(lastSubject);
+            if (command.contains(UNRELIABLE_RECIPIENT)) {
+                Waits.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_DELAY_MILLIS)));
+                if (ThreadLocalRandom.current().nextInt(4) == 0) {
+                    output.write("451 try again later\r\n".getBytes(ISO_8859_1));
+                    continue;
+                }
+            }
             if (command.equals("DATA")) {
                 output.write("354 continue\r\n".getBytes(ISO_8859_1));
                 lastSubject = receiveEmail(input);
