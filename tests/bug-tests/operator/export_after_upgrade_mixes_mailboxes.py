@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An export accepts another mailbox's directory after an upgrade that ended while a storage node was down.
 
-Trigger: storage3 of a 0.1.0 cluster stops, and the others reach feature level 3 without it. The cluster then has no
+Trigger: storage3 of a 0.1.0 cluster stops, and the others reach feature level 4 without it. The cluster then has no
 installation id. Two mailboxes are exported into one directory. With --control, storage3 is upgraded too.
 Expected (MIG-5, docs/guide/backup.md): the second export is refused.
 Got: it exits with 0, and a restore of the first mailbox gives that user the second user's mail.
@@ -25,7 +25,7 @@ def check_export(arguments: argparse.Namespace) -> str | None:
         cluster.launcher = LAUNCHER
         cluster.run_json("cluster", "restart", "storage1", "storage2", "frontend1")
         cluster.run_json("cluster", "restart" if arguments.control else "stop-node", "storage3")
-        wait_until(lambda: cluster.run_json("cluster", "status")["feature_level"] == 3, 120, "feature level 3", interval=2)
+        wait_until(lambda: cluster.run_json("cluster", "status")["feature_level"] == 4, 120, "feature level 4", interval=2)
         if arguments.control:
             wait_until(lambda: cluster.run_json("cluster", "status")["installation_id"], 30, "the installation id")
         backup_directory = cluster.directory / "backup"

@@ -23,7 +23,7 @@ from forced_recovery_reuses_identifiers import ADDRESS, read_identifiers
 def upgrade_frontend(cluster: Cluster) -> None:
     cluster.stop_process("frontend", signal.SIGTERM)
     cluster.start_frontend()
-    wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 3, 90, "feature level 3")
+    wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 4, 90, "feature level 4")
 
 
 def describe_reuse(before: dict[str, str], after: dict[str, str]) -> str | None:

@@ -31,7 +31,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             wait_until(lambda: cluster.get_readiness(number) == 200 and cluster.is_healthy(), 90, f"storage{number}")
         cluster.stop_node(3)
         if not arguments.control:
-            wait_until(lambda: cluster.get_status().get("feature_level") == 3, 90, "feature level 3")
+            wait_until(lambda: cluster.get_status().get("feature_level") == 4, 90, "feature level 4")
             time.sleep(5)
         cluster.start_node(3)
         if poll_until(lambda: cluster.get_readiness(3) == 200 and cluster.is_healthy(), 20):

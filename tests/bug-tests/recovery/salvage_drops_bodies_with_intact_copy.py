@@ -39,7 +39,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         earlier_bodies = deliver_bodies(cluster, "earlier")
         cluster.deliver_filler(FILLER_ADDRESS, 1)
         segment_sizes = {path: path.stat().st_size for path in directory.glob("shards/shard-0/*/*.segment")}
-        wait_until(lambda: list(directory.glob("raft/groups/shard-0/*/snapshot_*/*.segment")), 150, "a checkpoint")
+        wait_until(lambda: list(directory.glob("raft/groups/shard-0/checkpoints/snapshot_*/*.segment")), 150, "a checkpoint")
         time.sleep(1)
         later_bodies = deliver_bodies(cluster, "later")
         cluster.deliver_email(ADDRESS, "last-email")

@@ -20,7 +20,7 @@ ADDRESS = "user@example.org"
 
 
 def find_manifest(cluster: Cluster) -> Path:
-    return next(cluster.get_data_directory(1).glob("raft/groups/shard-0/*/snapshot_*/*MANIFEST-*"))
+    return next(cluster.get_data_directory(1).glob("raft/groups/shard-0/checkpoints/snapshot_*/*MANIFEST-*"))
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:

@@ -37,7 +37,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if not arguments.control:
             cluster.request_admin(2, "/api/v1/filters", 3, b'{"source": "keep;"}')
         cluster.start_node(1)
-        wait_until(lambda: "storage1 cannot serve shard 0" in cluster.describe_status(2), 60, "the replica of storage1")
+        wait_until(lambda: "storage2 cannot serve shard 0" in cluster.describe_status(2), 60, "storage2 to yield to storage1")
         recover_group(cluster, "0", 1)
         time.sleep(10)
         if arguments.control:
