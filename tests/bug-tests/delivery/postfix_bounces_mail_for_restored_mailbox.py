@@ -22,9 +22,11 @@ MAILBOX = "ann@example.com"
 MAX_REFUSAL_SECONDS = 75
 
 
-def read_documented_settings():
+def read_documented_settings(cluster):
+    """Returns the guide's settings without its example ports."""
     section = Path("docs/guide/postfix-and-rspamd.md").read_text().partition("\n## Postfix\n")[2]
-    return re.sub(r"(?m)^virtual_transport.*$", "", textwrap.dedent(section.split("```")[1])) + "mynetworks =\n"
+    settings = re.sub(r"(?m)^virtual_transport.*$", "", textwrap.dedent(section.split("```")[1]))
+    return re.sub(r"(socketmap:inet:[\d.]+):\d+", rf"\1:{cluster.frontend['socketmap_port']}", settings) + "mynetworks =\n"
 
 
 def check_recipient(relay):
@@ -34,7 +36,7 @@ def check_recipient(relay):
 
 
 def find_violation(options):
-    with Cluster(options.base_port) as cluster, Relay(cluster, read_documented_settings()) as relay:
+    with Cluster(options.base_port) as cluster, Relay(cluster, read_documented_settings(cluster)) as relay:
         cluster.create_mailboxes(MAILBOX)
         rewind_point = cluster.create_snapshot("start")
         cluster.run_command("mailbox", "delete", MAILBOX)
