@@ -75,11 +75,21 @@ final class DuplicateLimits {
 
     private static Map<Key, Integer> countMessages(Family family, Predicate<Message> isCounted, RuleContext context) {
         Map<Key, Integer> counts = new HashMap<>();
-        for (Message message : family.listMessages()) {
-            if (isCounted.test(message)) {
-                counts.merge(Key.of(message, context), 1, Integer::sum);
+        List<Message> messages = family.listMessages();
+        // The copies in a large family form long runs with one key, and each run needs only one lookup.
+        int runCount = 0;
+        for (int index = 0; index < messages.size(); index++) {
+            Message message = messages.get(index);
+            runCount += isCounted.test(message) ? 1 : 0;
+            if (runCount > 0 && (index + 1 == messages.size() || !hasSameEmailAndFolder(message, messages.get(index + 1)))) {
+                counts.merge(Key.of(message, context), runCount, Integer::sum);
+                runCount = 0;
             }
         }
         return counts;
+    }
+
+    private static boolean hasSameEmailAndFolder(Message first, Message second) {
+        return first.emailId().equals(second.emailId()) && first.folder().equals(second.folder());
     }
 }

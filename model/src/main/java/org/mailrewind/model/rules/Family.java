@@ -13,6 +13,19 @@ import org.mailrewind.model.MessageId;
 
 /** The messages and the guard of one family on one timeline. The rules read this guard, and not those in the messages. */
 public final class Family {
+    /** Finds messages by ascending ids in one pass. A replay compares whole families after each cancelled record. */
+    private final class Cursor {
+        private int index;
+
+        @Nullable
+        Message seekMessage(MessageId id) {
+            while (index < messageCount && messages[index].id().compareTo(id) < 0) {
+                index++;
+            }
+            return index < messageCount && messages[index].id().equals(id) ? messages[index++] : null;
+        }
+    }
+
     /** In ascending order of id. Most families have one message, and a replay holds two instances for each. */
     private Message[] messages;
 
@@ -97,20 +110,53 @@ public final class Family {
     /** Returns the folder of message {@code id} if it is kept, and otherwise null. */
     @Nullable
     String findKeptFolder(MessageId id) {
-        Message message = findMessage(id);
+        return getKeptFolder(findMessage(id));
+    }
+
+    private static @Nullable String getKeptFolder(@Nullable Message message) {
         return message != null && message.isKept() ? message.folder() : null;
     }
 
     /** Returns the kept messages that {@code other} does not keep in the same folder, oldest first. */
     List<Message> listKeptUnlike(Family other) {
         List<Message> result = new ArrayList<>(1);
+        Cursor otherCursor = other.new Cursor();
         for (int index = 0; index < messageCount; index++) {
             Message message = messages[index];
-            if (message.isKept() && !message.folder().equals(other.findKeptFolder(message.id()))) {
+            if (message.isKept() && !message.folder().equals(getKeptFolder(otherCursor.seekMessage(message.id())))) {
                 result.add(message);
             }
         }
         return result;
+    }
+
+    boolean hasMessageMissingFrom(Family other) {
+        Cursor otherCursor = other.new Cursor();
+        for (int index = 0; index < messageCount; index++) {
+            if (otherCursor.seekMessage(messages[index].id()) == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Like {@link #putMessage} for each of {@code additions}, which must ascend by id. */
+    void putMessages(List<Message> additions) {
+        Message[] merged = new Message[messageCount + additions.size()];
+        int mergedCount = 0;
+        int index = 0;
+        for (Message addition : additions) {
+            while (index < messageCount && messages[index].id().compareTo(addition.id()) < 0) {
+                merged[mergedCount++] = messages[index++];
+            }
+            if (index < messageCount && messages[index].id().equals(addition.id())) {
+                index++;
+            }
+            merged[mergedCount++] = addition;
+        }
+        System.arraycopy(messages, index, merged, mergedCount, messageCount - index);
+        messageCount = mergedCount + messageCount - index;
+        messages = Arrays.copyOf(merged, messageCount);
     }
 
     public @Nullable Guard getGuard() {

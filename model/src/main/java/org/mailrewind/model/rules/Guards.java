@@ -27,7 +27,7 @@ final class Guards {
     static void startIfDifferent(FamilyTimeline timeline, Family previous, Family liveBefore, Family liveAfter) {
         Family family = timeline.family;
         List<Message> differing = family.listKeptUnlike(liveAfter);
-        if (differing.isEmpty() || (!hasNewMessage(family, previous) && keepSameMessages(liveBefore, liveAfter))) {
+        if (differing.isEmpty() || (!family.hasMessageMissingFrom(previous) && keepSameMessages(liveBefore, liveAfter))) {
             return;
         }
         if (family.getGuard() == null) {
@@ -126,15 +126,6 @@ final class Guards {
     private static boolean keepSameMessages(Family first, Family second) {
         return first.listKeptUnlike(second).isEmpty()
                 && second.listKeptUnlike(first).isEmpty();
-    }
-
-    private static boolean hasNewMessage(Family family, Family previous) {
-        for (Message message : family.listMessages()) {
-            if (!previous.hasMessage(message.id())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static boolean containsAllKept(Set<MessageId> ids, Family family) {

@@ -14,15 +14,15 @@ import org.mailrewind.model.rules.RuleContext.Event;
 final class SavedImages {
     private SavedImages() {}
 
-    /** Saves {@code differing} if the family has several kept messages. */
+    /** Saves {@code differing}, which ascends by id, if the family has several kept messages. */
     static void saveIfSeveral(FamilyTimeline timeline, List<Message> differing) {
         Family family = timeline.family;
         if (family.getMessageCount() > 1
-                && family.listMessages().stream().filter(Message::isKept).count() > 1) {
+                && family.listMessages().stream().filter(Message::isKept).limit(2).count() > 1) {
             if (timeline.savedImages == null) {
                 timeline.savedImages = new Family();
             }
-            differing.forEach(timeline.savedImages::putMessage);
+            timeline.savedImages.putMessages(differing);
         }
     }
 
