@@ -19,7 +19,9 @@ sys.dont_write_bytecode = True
 from local_cluster import LocalCluster, build_email, run_reproduction
 
 ADDRESS = "user@example.com"
-DOUBLING_COUNT = 18
+# Many emails with few copies each, because the commit of one large family does not reach its stage under these writes (replay-family).
+EMAIL_COUNT = 4096
+DOUBLING_COUNT = 6
 
 
 def change_keywords(cluster: LocalCluster, stopped: threading.Event, outcomes: list[str]) -> None:
@@ -28,13 +30,13 @@ def change_keywords(cluster: LocalCluster, stopped: threading.Event, outcomes: l
         if not session or not session.is_open:
             session = cluster.open_imap(ADDRESS)
             session.require_ok("SELECT Archive")
-        uids = ",".join(map(str, sorted(generator.sample(range(1, 2 ** DOUBLING_COUNT), 200))))
+        uids = ",".join(map(str, sorted(generator.sample(range(1, EMAIL_COUNT << DOUBLING_COUNT), 200))))
         outcomes.append(session.execute(f"UID STORE {uids} +FLAGS.SILENT (label)").outcome)
 
 
 def reproduce_bug(options) -> str | None:
     with LocalCluster(options.base_port, storage_node_count=1, shard_count=1, heap="2g") as cluster:
-        status = cluster.replay_cancelled_move(ADDRESS, DOUBLING_COUNT)
+        status = cluster.replay_cancelled_move(ADDRESS, DOUBLING_COUNT, EMAIL_COUNT)
         command = "FETCH 1 BODY.PEEK[]" if options.control else "FETCH 1 BODY[]"
         reader = cluster.open_imap(ADDRESS)
         reader.require_ok("APPEND INBOX (\\Seen)", build_email("read"))
@@ -58,6 +60,8 @@ def reproduce_bug(options) -> str | None:
         writer.join(60)
         print(f"commit: {time.monotonic() - commit_time:.1f} s; {len(failures)} of {read_count} reads and "
               f"{len(outcomes) - outcomes.count('ok')} of {len(outcomes)} writes failed")
+        if not failures and set(outcomes) == {"ok"}:
+            raise RuntimeError("the cutover has refused no write")
         return f"{len(failures)} reads failed during the undo; {failures[0]}" if failures else None
 
 
