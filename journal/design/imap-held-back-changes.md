@@ -32,5 +32,7 @@ This explains the second failure; the first was never traced, and has not recurr
 - It aborts when `secs` expires during a checkpoint, and with `idle`, which stress mode therefore did not exercise.
 - Against Dovecot 2.3.19's library, `qresync` aborts on a FETCH for a message newer than its cache. The `qresync` runs
   used a build with `array_idx_get_space` at that line.
+- Debian's security update deb12u7 of that library gives `imap_parser_create` a fourth parameter. Pass `NULL` in its three calls,
+  and run with `LD_LIBRARY_PATH=/usr/lib/dovecot`.
 - With `own_flags` on an empty mailbox, it assigns a keyword's owner only on first sight, and once reported a change
   from before that. The run is clean on a mailbox that already has the keywords.

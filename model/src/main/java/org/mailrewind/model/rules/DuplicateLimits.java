@@ -81,7 +81,8 @@ final class DuplicateLimits {
         for (int index = 0; index < messages.size(); index++) {
             Message message = messages.get(index);
             runCount += isCounted.test(message) ? 1 : 0;
-            if (runCount > 0 && (index + 1 == messages.size() || !hasSameEmailAndFolder(message, messages.get(index + 1)))) {
+            if (runCount > 0
+                    && (index + 1 == messages.size() || !hasSameEmailAndFolder(message, messages.get(index + 1)))) {
                 counts.merge(Key.of(message, context), runCount, Integer::sum);
                 runCount = 0;
             }

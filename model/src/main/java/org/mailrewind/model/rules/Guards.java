@@ -27,7 +27,8 @@ final class Guards {
     static void startIfDifferent(FamilyTimeline timeline, Family previous, Family liveBefore, Family liveAfter) {
         Family family = timeline.family;
         List<Message> differing = family.listKeptUnlike(liveAfter);
-        if (differing.isEmpty() || (!family.hasMessageMissingFrom(previous) && keepSameMessages(liveBefore, liveAfter))) {
+        if (differing.isEmpty()
+                || (!family.hasMessageMissingFrom(previous) && keepSameMessages(liveBefore, liveAfter))) {
             return;
         }
         if (family.getGuard() == null) {

@@ -18,7 +18,11 @@ final class SavedImages {
     static void saveIfSeveral(FamilyTimeline timeline, List<Message> differing) {
         Family family = timeline.family;
         if (family.getMessageCount() > 1
-                && family.listMessages().stream().filter(Message::isKept).limit(2).count() > 1) {
+                && family.listMessages().stream()
+                                .filter(Message::isKept)
+                                .limit(2)
+                                .count()
+                        > 1) {
             if (timeline.savedImages == null) {
                 timeline.savedImages = new Family();
             }

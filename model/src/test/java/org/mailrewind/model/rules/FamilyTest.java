@@ -24,8 +24,8 @@ class FamilyTest {
 
             assertThat(family.listKeptUnlike(other))
                     .isEqualTo(messages.stream()
-                            .filter(message -> message.isKept()
-                                    && !message.folder().equals(other.findKeptFolder(message.id())))
+                            .filter(message ->
+                                    message.isKept() && !message.folder().equals(other.findKeptFolder(message.id())))
                             .toList());
             assertThat(family.hasMessageMissingFrom(other))
                     .isEqualTo(messages.stream().anyMatch(message -> !other.hasMessage(message.id())));
