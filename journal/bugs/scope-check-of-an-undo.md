@@ -13,3 +13,7 @@ shard, or `--domain` a domain with mailboxes only there.
 so a mistyped one can then select nothing. Domains are still searched one after another, because each search asks every shard.
 
 **Tests.** `MailboxRoutesTest` tests a new method, so it could not run without the fix. `recovery/stopped_shard_blocks_undo.py` failed with symptom 2 before it.
+
+**Symptom 3.** That fix left a stage's check strict. `undo commit --allow-unavailable --mailbox`, which both the refusal of the rest and the console's
+**Continue without them** lead to, failed with `shard 3 is unavailable`. A stage now honours the option, whether this command or an earlier one of the undo
+has it (`recovery/stopped_shard_blocks_stage.py`). `--skip` stays strict, because a mistyped address there lets the intended mailbox be cut over.

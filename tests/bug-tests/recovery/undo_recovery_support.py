@@ -1,4 +1,4 @@
-"""Steps that the scripts about undos across a forced recovery share."""
+"""Steps that the scripts about undos across an outage or a forced recovery share."""
 
 import contextlib
 import signal
@@ -16,6 +16,19 @@ def run_with_script(cluster: Cluster, source: str, *arguments: str) -> dict:
 
 def list_undo_states(cluster: Cluster) -> dict[str, str]:
     return {undo["id"]: undo["state"] for undo in cluster.run_command("undo", "list", check=False)[1].get("undos", [])}
+
+
+def stop_shards(cluster: Cluster) -> list[int]:
+    """Kills two of five nodes, and returns the shards that then have no leader."""
+    cluster.kill_nodes(4, 5)
+    previous_lists = [None]
+
+    def has_stable_outage() -> bool:
+        previous_lists.append(cluster.get_status().get("leaderless_shards"))
+        return bool(previous_lists[-1]) and previous_lists[-4:].count(previous_lists[-1]) == 4
+
+    wait_until(has_stable_outage, 60, "a stable list of leaderless shards", 2)
+    return previous_lists[-1]
 
 
 def restart_without_quorum(cluster: Cluster) -> None:
