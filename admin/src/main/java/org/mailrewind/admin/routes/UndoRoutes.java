@@ -142,19 +142,22 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         }
         Optional<Fields> stage = fields.findObject("stage", "mailboxes", "domains", "percent");
         if (stage.isPresent()) {
-            commit.setStage(parseStage(request, stage.get(), commit.getAllowsUnavailable() || allowsUnavailable(request)));
+            commit.setStage(
+                    parseStage(request, stage.get(), commit.getAllowsUnavailable() || allowsUnavailable(request)));
         }
         return change(request, commit, 0);
     }
 
     /** Returns whether an earlier command has given {@code --allow-unavailable} to the open undo that {@code request} addresses. */
     private boolean allowsUnavailable(Request request) throws InterruptedException {
-        CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS).setId(getUndoId(request)));
+        CoordinatorState state =
+                backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS).setId(getUndoId(request)));
         return state.getUndosList().stream()
                 .anyMatch(undo -> state.getOpenUndoIdsList().contains(undo.getId()) && undo.getAllowsUnavailable());
     }
 
-    private CommitStage parseStage(Request request, Fields fields, boolean allowsUnavailable) throws InterruptedException {
+    private CommitStage parseStage(Request request, Fields fields, boolean allowsUnavailable)
+            throws InterruptedException {
         backend.checkUpgradeFinished("staged commit");
         UndoScope scope = parseScope(backend, fields);
         Optional<Long> percent = fields.findCount("percent");

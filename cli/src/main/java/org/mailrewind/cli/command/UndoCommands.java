@@ -228,7 +228,7 @@ final class UndoCommands extends BaseCommand {
             }
             undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), answer), true);
         }
-        int exitCode = printOutcome(undo, "committed");
+        int exitCode = printCommitOutcome(undo, "committed");
         int oversizedCount = undo.path("oversized_mailboxes").size();
         if (exitCode != ExitCode.OK || oversizedCount == 0) {
             return exitCode;
@@ -367,7 +367,7 @@ final class UndoCommands extends BaseCommand {
                 addReviewedFilterVersion(body, report);
             }
         }
-        return printOutcome(runPhase("commit", targetId, body), stage.isPresent() ? "staged" : "committed");
+        return printCommitOutcome(runPhase("commit", targetId, body), stage.isPresent() ? "staged" : "committed");
     }
 
     private static boolean awaitsCommit(JsonNode undo) {
@@ -507,6 +507,18 @@ final class UndoCommands extends BaseCommand {
 
     private static boolean isPaused(JsonNode undo) {
         return undo.path("paused").asBoolean() && !undo.path("state").asText().matches("committed|aborted");
+    }
+
+    /** A commit ends with an {@code error} if it has omitted a shard. A later verification replaces that with its own. */
+    private int printCommitOutcome(JsonNode undo, String expectedState) {
+        int exitCode = printOutcome(undo, expectedState);
+        if (exitCode != ExitCode.OK || !undo.hasNonNull("error") || undo.hasNonNull("verification")) {
+            return exitCode;
+        }
+        getErrorOutput()
+                .println("mailrewind: undo " + undo.path("id").asText() + " is " + expectedState + ", but "
+                        + formatValue(undo.path("error")));
+        return ExitCode.SOFTWARE;
     }
 
     private int printOutcome(JsonNode undo, String... expectedStates) {

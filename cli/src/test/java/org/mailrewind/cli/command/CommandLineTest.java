@@ -231,6 +231,23 @@ class CommandLineTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            committed | --json | null | 1
+            staged | --percent=1 | null | 1
+            committed | --json | {'state': 'failed'} | 0
+            """)
+    void aCommitFailsIfItsOwnErrorNamesAnOmittedShard(
+            String state, String option, String verification, int expectedStatus) {
+        addReply(
+                200,
+                "{'id': 'u4', 'state': '" + state + "', 'error': 'shards {3} lack this commit', 'verification': "
+                        + verification + "}");
+        assertThat(execute("undo", "commit", "--revision", "1", option)).isEqualTo(expectedStatus);
+        assertThat(errorOutput.toString().contains("but shards {3} lack this commit"))
+                .isEqualTo(expectedStatus == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             null | a new undo interrupted the verification
             {'state': 'failed', 'mailboxes_different': 0} | no difference, but is incomplete: a cause
             {'state': 'failed', 'mailboxes_different': 2} | the verification failed

@@ -26,6 +26,8 @@ final class TaskSet {
         record OfOperation(long id) implements Key {}
 
         record OfDirective(long sequence) implements Key {}
+
+        record OfOmittedShards(long sequence) implements Key {}
     }
 
     private final Environment environment;
@@ -48,6 +50,14 @@ final class TaskSet {
             require(requiredKeys, new Key.OfDirective(undo.getSequence()), () -> createUndoTask(undo));
         }
         undoTasksById.keySet().retainAll(pendingUndoIds);
+        for (Undo undo : States.listOpenUndos(state)) {
+            if (OmittedShardTask.isNeeded(undo)) {
+                require(
+                        requiredKeys,
+                        new Key.OfOmittedShards(undo.getSequence()),
+                        () -> new OmittedShardTask(undo, environment));
+            }
+        }
         if (state.getFiltersCount() > 0 && state.getFiltersList().getLast().getCompletedMs() == 0) {
             FilterScript script = States.getActiveFilter(state);
             require(requiredKeys, new Key.OfFilter(script.getVersion()), () -> new FilterTask(script, environment));

@@ -100,8 +100,8 @@ final class UndoTask implements ShardTask {
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
-        shardsAwaitingPoints.set(shard, replayingShards.get(shard) && hasPendingPoints());
         CoordinatorState state = environment.state().get();
+        shardsAwaitingPoints.set(shard, replayingShards.get(shard) && hasPendingPoints(state));
         UndoDirective next = replayingShards.get(shard) ? LostDirectives.createReplay(state, undo) : directive;
         return ControlRequest.newBuilder()
                 .setDirectUndo(
@@ -158,7 +158,8 @@ final class UndoTask implements ShardTask {
                 && refused.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE
                 && Topologies.getFeatureLevel(environment.state().get().getTopology())
                         .isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            if (shardsAwaitingPoints.get(shard) || hasPendingPoints()) {
+            if (shardsAwaitingPoints.get(shard)
+                    || hasPendingPoints(environment.state().get())) {
                 return Next.POLL;
             }
             // A commit cannot be aborted, so waiting would block every later undo.
@@ -171,8 +172,7 @@ final class UndoTask implements ShardTask {
         return Next.NOTHING;
     }
 
-    private boolean hasPendingPoints() {
-        CoordinatorState state = environment.state().get();
+    static boolean hasPendingPoints(CoordinatorState state) {
         return state.getSnapshotsList().stream().anyMatch(snapshot -> snapshot.getCompletedMs() == 0)
                 || state.getFiltersList().stream().anyMatch(filter -> filter.getCompletedMs() == 0);
     }
