@@ -79,3 +79,12 @@ In that unpatched run, `DAMAGED_BODIES` hit storage2, storage3 and storage1 with
 storage2's log shows it still repairing when the other two were damaged. Then no peer could supply some bodies, and six shards stopped. The fault
 should wait for a complete pass of the scrub; it was not changed. With the patch, `storage/repaired_value_invalidates_checkpoint`
 times out waiting for the repair, and without it that script passes in 31 s.
+
+Of the three patches for `overlap`, only `backup-complete-before-upload` ran again, after a refresh, on 35028012. **That run missed it**:
+23 faults, 19 backups and 4 restores gave no violation. The cause was not examined.
+
+### Bug tests after the change
+
+On 35028012, `undo/`, `races/` and two cases of `history/` are 101 cases: 97 passed, and 3 were expected failures. In
+`history/paused_cutover_ends_forwarding_early`, the connection closed during a `STORE` on one of 65,536 copies of a guarded email. That fits
+the known issue `guard-2` on busy cores, but the node logs were not kept. Two more runs passed.
