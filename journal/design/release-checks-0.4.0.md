@@ -47,7 +47,8 @@ no copies, no write was refused.
 ### imaptest
 
 The [manual](../../docs/reference/protocols.md#conformance) has the results: no error in 558 scripted commands on each front-end and in
-433,028 under stress. The 45 undos replayed 83,497 verbs and made 509 changes. A proxy alternated the connections between the front-ends.
+433,028 under stress. The 45 undos replayed 83,497 verbs and made 509 changes. A proxy alternated the connections between the front-ends. W13, the differing MODSEQs that one earlier run had
+shown, did not recur and has left the known issues. Its cause was never found.
 
 ### Soak test
 
@@ -88,3 +89,14 @@ Of the three patches for `overlap`, only `backup-complete-before-upload` ran aga
 On 35028012, `undo/`, `races/` and two cases of `history/` are 101 cases: 97 passed, and 3 were expected failures. In
 `history/paused_cutover_ends_forwarding_early`, the connection closed during a `STORE` on one of 65,536 copies of a guarded email. That fits
 the known issue `guard-2` on busy cores, but the node logs were not kept. Two more runs passed.
+
+## Review of the changed tests
+
+A model that wrote none of them read every change to an existing test. Three scripts had become weaker, and were repaired:
+`body_fetch_fails_during_cutover` had lost its original workload (now the expected failure `one-family`) and passed without a finished commit;
+`inspect_shows_deleted_mailbox_as_restored` had lost the other shard; `stopped_shard_blocks_undo` did not check its abort.
+
+## CI on an overloaded machine
+
+One run of `.ci/run` shared its 24 cores with a load average of 170. `RecoveryFenceTest` exceeded its 3 minutes, and the fault `suite` violated
+`SERVICE_RESUMES` after a power loss of all nodes: the JVMs took 20 s to start, and leaders on all three nodes kept stepping down. Nothing was changed for it.

@@ -70,6 +70,8 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             cluster.start_node(5)
         if not poll_until(lambda: list_undo_states(cluster)["u3"] == "committed", 90, 1):
             return f"90 s after the shards' return, the undo is {cluster.run_command('undo', 'status')}"
+        if not poll_until(lambda: list_undo_states(cluster)["u2"] == "aborted", 30, 1):
+            return f"after the shards' return, u2 is {list_undo_states(cluster)['u2']} instead of aborted"
         if unrepaired := [address for address in ADDRESSES if not has_invoice(cluster, address)]:
             return f"u3 is committed, but {unrepaired} are not repaired"
         cluster.run_command("undo", "verify")
