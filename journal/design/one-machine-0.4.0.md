@@ -89,3 +89,18 @@ The windows have 0.93 and 3.78 million verbs, and 3,031 and 542 mailboxes change
 | Wait, s | 447; 14; 93 | 85; 76; 22 |
 
 Both loaded 2,001,611 verbs with 403,454 deliveries, and changed 6,987 mailboxes. The load saturates the cluster, and the retries that were printed are refusals for overload.
+
+### Standard and rewritten
+
+| 227e5e90, `--scale 0.4 --warmup-seconds 45` | `standard`: 0.3.0 | 0.4.0 | `rewritten`: 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- | --- |
+| Undo, s | 4.34; 5.47; 4.69 | 4.07; 3.81; 3.54 | 5.61; 6.34; 5.68 | 5.65; 5.21; 5.91 |
+| Client p99, ms | 93; 113; 113 | 133; 102; 123 | 77; 75; 91 | 92; 97; 98 |
+| The same before the undo | 20; 21; 16 | 22; 18; 27 | 13; 20; 18 | 20; 19; 31 |
+| Storage CPU, s | 28.0; 35.6; 30.5 | 25.3; 24.3; 22.5 | 36.0; 41.8; 37.8 | 36.5; 33.9; 38.5 |
+| Disk reads, MB | 744; 777; 749 | 757; 810; 776 | 774; 760; 729 | 768; 845; 876 |
+| Cores in use before the undo | 4.16; 4.26; 3.83 | 4.91; 4.72; 5.18 | 3.63; 4.17; 4.06 | 4.88; 4.74; 5.33 |
+| CPU per loaded verb, µs | 386 | 421 | | |
+
+The window has 5.03 million verbs, and 17,326 mailboxes change. Wait: at most 1.5 s. The standard ranges do not overlap, but the gain of 0.88 s
+is less than the 1.13 s width of the older range.
