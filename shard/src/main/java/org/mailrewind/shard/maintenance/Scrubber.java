@@ -11,11 +11,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.ContentScrub;
 import org.mailrewind.store.database.ChecksumScan;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.RangeDigest;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +40,7 @@ public final class Scrubber {
     static final long SAVE_INTERVAL_SLICES = Duration.ofSeconds(10).dividedBy(SLICE_INTERVAL);
 
     private static final long RETRY_DELAY_SLICES = Duration.ofMinutes(1).dividedBy(SLICE_INTERVAL);
-    private static final long REPAIR_DELAY_SLICES = Duration.ofSeconds(3).dividedBy(SLICE_INTERVAL);
+    private static final long MAX_REPAIR_DELAY_SLICES = Duration.ofSeconds(3).dividedBy(SLICE_INTERVAL);
     private static final String PASS_END_FILE = "scrub-completed";
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final Comparator<Progress> PRIORITY = Comparator.comparing(
@@ -63,6 +65,11 @@ public final class Scrubber {
         long savedSlice;
         boolean firstPass = true;
 
+        @Nullable
+        ValuePointer lastDamagedValue;
+
+        long repairDelaySlices;
+
         Progress(Path generationDirectory, long startSlice) {
             this.generationDirectory = generationDirectory;
             this.startSlice = startSlice;
@@ -83,6 +90,13 @@ public final class Scrubber {
             } catch (IOException _) {
                 return RangeDigest.Start.FIRST;
             }
+        }
+
+        /** A repair takes milliseconds, so the delay starts at one slice, and doubles while the same value fails. */
+        void scheduleRetry(ValuePointer damagedValue, long slice) {
+            repairDelaySlices = damagedValue.equals(lastDamagedValue) ? Math.min(2 * repairDelaySlices, MAX_REPAIR_DELAY_SLICES) : 1;
+            lastDamagedValue = damagedValue;
+            dueSlice = slice + repairDelaySlices;
         }
 
         void saveEndTime() {
@@ -168,9 +182,10 @@ public final class Scrubber {
                 return;
             }
             replica.reportIfCorrupt(e);
-            if (e.getDamagedValue() != null) {
+            ValuePointer damagedValue = e.getDamagedValue();
+            if (damagedValue != null) {
                 // The pass continues at the same row, because the values near a damaged one are often damaged too.
-                progress.dueSlice = slice + REPAIR_DELAY_SLICES;
+                progress.scheduleRetry(damagedValue, slice);
                 return;
             }
         }

@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.StorageException;
 
 class ScrubberTest {
     private static final int ROW_BYTES = 100_000;
@@ -112,6 +114,29 @@ class ScrubberTest {
         assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
     }
 
+    @Test
+    void scrubFindsTheNextDamagedValueOneSliceAfterARepair() throws IOException {
+        Replica replica = startReplica(10, true);
+        replica.damageSegmentValues();
+        replica.repairEnabled = true;
+
+        verifySlices(10 + 2);
+        assertThat(replica.damageReportCount).isEqualTo(10);
+        assertThat(Scrubber.findOldestPassAge(replicas)).isPresent();
+    }
+
+    @Test
+    void unrepairedValueIsRetriedEveryThreeSecondsAndCompletesNoPass() throws IOException {
+        Replica replica = startReplica(1, true);
+        replica.damageSegmentValues();
+        verifySlices(100);
+        replica.damageReportCount = 0;
+
+        verifySlices(Duration.ofSeconds(30).dividedBy(Scrubber.SLICE_INTERVAL));
+        assertThat(replica.damageReportCount).isEqualTo(10);
+        assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
+    }
+
     private void verifySlices(long sliceCount) {
         for (long i = 0; i < sliceCount; i++) {
             scrubber.verifyNextSlice();
@@ -119,10 +144,17 @@ class ScrubberTest {
     }
 
     private Replica startReplica(int rowCount) throws IOException {
+        return startReplica(rowCount, false);
+    }
+
+    private Replica startReplica(int rowCount, boolean usesSegments) throws IOException {
         Path directory = root.resolve("shard-" + replicas.size());
         Random random = new Random(1);
         try (Database database = new Database(engine, directory);
                 WriteBuffer buffer = database.openWriteBuffer()) {
+            if (usesSegments) {
+                buffer.getSegmentWriter().enableAt(0);
+            }
             for (int i = 0; i < rowCount; i++) {
                 byte[] value = new byte[ROW_BYTES];
                 random.nextBytes(value);
@@ -138,6 +170,9 @@ class ScrubberTest {
         final Path directory;
         final Database database;
         boolean corrupt;
+        boolean repairEnabled;
+        int damageReportCount;
+        byte[] intactSegment = new byte[0];
 
         Replica(Path directory, Database database) {
             this.directory = directory;
@@ -155,6 +190,12 @@ class ScrubberTest {
             }
         }
 
+        void damageSegmentValues() throws IOException {
+            Path segmentFile = database.getGenerationDirectory().resolve("1.segment");
+            intactSegment = Files.readAllBytes(segmentFile);
+            Files.write(segmentFile, new byte[intactSegment.length]);
+        }
+
         @Override
         public Database getDatabase() {
             return database;
@@ -163,6 +204,13 @@ class ScrubberTest {
         @Override
         public void reportIfCorrupt(Throwable failure) {
             corrupt |= Failures.findCorruption(failure).isPresent();
+            Failures.findCorruption(failure).map(StorageException::getDamagedValue).ifPresent(pointer -> {
+                damageReportCount++;
+                if (repairEnabled) {
+                    int endOffset = pointer.offset() + pointer.sizeBytes();
+                    database.repairSegmentValue(pointer, Arrays.copyOfRange(intactSegment, pointer.offset(), endOffset));
+                }
+            });
         }
     }
 
