@@ -24,7 +24,11 @@ public final class Waits {
     }
 
     public static void waitUntil(Promise promise, String description, Condition condition) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        waitUntil(promise, description, TIMEOUT, condition);
+    }
+
+    public static void waitUntil(Promise promise, String description, Duration timeout, Condition condition) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         String lastError = "none";
         while (System.nanoTime() < deadlineNanos) {
             try {
@@ -37,7 +41,7 @@ public final class Waits {
             sleep(POLL_INTERVAL);
         }
         throw new ViolationException(
-                promise, "Waited " + TIMEOUT + " for " + description + "; last error: " + lastError);
+                promise, "Waited " + timeout + " for " + description + "; last error: " + lastError);
     }
 
     /** Waits for {@code task}, and rethrows the violation that it found. */

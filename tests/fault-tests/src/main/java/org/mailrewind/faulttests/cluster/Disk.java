@@ -1,6 +1,7 @@
 package org.mailrewind.faulttests.cluster;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
 
 /** One node's ext4 file system on a loop device. Except where stated, the node must be stopped during a call. */
 public final class Disk {
+    public static final int CORRUPTIONS_PER_BODY_SEGMENT = 8;
+
     /** A node keeps no replay segments with less than 2 GiB free. */
     private static final String SIZE = "5G";
 
@@ -33,7 +36,7 @@ public final class Disk {
     private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
     private static final int CORRUPTED_BYTES = 64;
     private static final int ZEROED_LOG_BYTES = 4096;
-    private static final int CORRUPTIONS_PER_BODY_SEGMENT = 8;
+    private static final String SCRUB_COMPLETED_FILE = "scrub-completed";
 
     private final Path image;
     private final Path mountPoint;
@@ -154,6 +157,37 @@ public final class Disk {
             }
         }
         return files.size();
+    }
+
+    /** Makes the next scrub pass of each replica begin at the first row, and forgets the completed passes. */
+    public void deleteScrubProgress() throws IOException {
+        for (File generation : listGenerationDirectories()) {
+            Files.deleteIfExists(generation.toPath().resolve("scrub-position"));
+            Files.deleteIfExists(generation.toPath().resolve(SCRUB_COMPLETED_FILE));
+        }
+    }
+
+    /** Throws unless each replica has completed a pass since {@link #deleteScrubProgress}. The node may be running. */
+    public boolean requireCompleteScrub() throws IOException {
+        List<File> incomplete = listGenerationDirectories().stream()
+                .filter(generation -> !new File(generation, SCRUB_COMPLETED_FILE).exists())
+                .toList();
+        if (!incomplete.isEmpty()) {
+            throw new IOException("no " + SCRUB_COMPLETED_FILE + " file in " + incomplete);
+        }
+        return true;
+    }
+
+    private List<File> listGenerationDirectories() {
+        return listChildren(getDataDirectory().resolve("shards").toFile(), "shard-\\d+")
+                .flatMap(shard -> listChildren(shard, "\\d+"))
+                .toList();
+    }
+
+    /** Returns nothing if a running node has deleted {@code directory}. */
+    private static Stream<File> listChildren(File directory, String namePattern) {
+        return Stream.ofNullable(directory.listFiles((_, name) -> name.matches(namePattern)))
+                .flatMap(Stream::of);
     }
 
     /** Deletes, truncates or corrupts each replay segment, and returns their number. The node may be frozen. */

@@ -21,6 +21,7 @@ import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
 import org.mailrewind.faulttests.check.Waits;
 import org.mailrewind.faulttests.cluster.AdminClient;
+import org.mailrewind.faulttests.cluster.Disk;
 import org.mailrewind.faulttests.cluster.Node;
 import org.mailrewind.faulttests.cluster.Sandbox;
 import org.mailrewind.faulttests.cluster.SystemCallFault;
@@ -43,6 +44,7 @@ public final class FaultInjector {
 
     private static final Duration DEMOTION_TIME = Duration.ofSeconds(13);
     private static final Duration SLOW_NODE_DETECTION_TIME = Duration.ofSeconds(5);
+    private static final Duration MAX_SCRUB_REPAIR_DELAY = Duration.ofSeconds(3);
     private static final Duration STUTTER_PAUSE = Duration.ofMillis(50);
     private static final List<FaultKind> OVERLAPPING_KINDS = List.of(
             FaultKind.FREEZE,
@@ -142,12 +144,15 @@ public final class FaultInjector {
                 node.start();
             }
             case DAMAGED_BODIES -> {
-                LOG.info(
-                        "Corrupted {} body segments",
-                        callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random)));
+                int fileCount = callWhileFrozen(node, () -> node.getDisk().corruptBodySegments(random));
+                LOG.info("Corrupted {} body segments", fileCount);
                 hold.run();
                 terminateNode(node);
+                node.getDisk().deleteScrubProgress();
                 node.start();
+                if (outage.get() == null) {
+                    waitUntilRepaired(node, fileCount * Disk.CORRUPTIONS_PER_BODY_SEGMENT);
+                }
             }
             case DAMAGED_REPLAY_SEGMENTS -> {
                 for (Node storage : sandbox.getStorageNodes()) {
@@ -191,6 +196,16 @@ public final class FaultInjector {
             throw outage.get();
         }
         waitUntilHealthy(kind == FaultKind.FULL_DISK || kind == FaultKind.CORRUPT_FILE ? List.of(node) : List.of());
+    }
+
+    /** A healthy status ignores unread damage, so without the scrub the next faults could destroy a body's last copies. */
+    private void waitUntilRepaired(Node node, int corruptionCount) {
+        waitUntilHealthy();
+        Waits.waitUntil(
+                Promise.SERVICE_RESUMES,
+                "a complete scrub pass on " + node,
+                Waits.TIMEOUT.plus(MAX_SCRUB_REPAIR_DELAY.multipliedBy(corruptionCount)),
+                node.getDisk()::requireCompleteScrub);
     }
 
     /**

@@ -29,7 +29,10 @@ public enum FaultKind {
     OLD_DISK_WITH_STALE_PEER(false),
     FULL_DISK(true),
     CORRUPT_FILE(false),
-    /** Bytes of every body segment are inverted while the target runs. It is restarted later, so that its scrub runs. */
+    /**
+     * Bytes of every body segment are inverted while the target runs. It is restarted later, and the fault lasts until
+     * its scrub has read and repaired every row.
+     */
     DAMAGED_BODIES(false),
     /** Every replay segment of every running storage node is deleted, truncated or corrupted. */
     DAMAGED_REPLAY_SEGMENTS(false),
