@@ -94,7 +94,9 @@ public final class Scrubber {
 
         /** A repair takes milliseconds, so the delay starts at one slice, and doubles while the same value fails. */
         void scheduleRetry(ValuePointer damagedValue, long slice) {
-            repairDelaySlices = damagedValue.equals(lastDamagedValue) ? Math.min(2 * repairDelaySlices, MAX_REPAIR_DELAY_SLICES) : 1;
+            repairDelaySlices = damagedValue.equals(lastDamagedValue)
+                    ? Math.min(2 * repairDelaySlices, MAX_REPAIR_DELAY_SLICES)
+                    : 1;
             lastDamagedValue = damagedValue;
             dueSlice = slice + repairDelaySlices;
         }

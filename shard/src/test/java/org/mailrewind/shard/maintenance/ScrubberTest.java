@@ -204,13 +204,16 @@ class ScrubberTest {
         @Override
         public void reportIfCorrupt(Throwable failure) {
             corrupt |= Failures.findCorruption(failure).isPresent();
-            Failures.findCorruption(failure).map(StorageException::getDamagedValue).ifPresent(pointer -> {
-                damageReportCount++;
-                if (repairEnabled) {
-                    int endOffset = pointer.offset() + pointer.sizeBytes();
-                    database.repairSegmentValue(pointer, Arrays.copyOfRange(intactSegment, pointer.offset(), endOffset));
-                }
-            });
+            Failures.findCorruption(failure)
+                    .map(StorageException::getDamagedValue)
+                    .ifPresent(pointer -> {
+                        damageReportCount++;
+                        if (repairEnabled) {
+                            int endOffset = pointer.offset() + pointer.sizeBytes();
+                            database.repairSegmentValue(
+                                    pointer, Arrays.copyOfRange(intactSegment, pointer.offset(), endOffset));
+                        }
+                    });
         }
     }
 
