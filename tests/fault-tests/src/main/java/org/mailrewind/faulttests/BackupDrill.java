@@ -177,6 +177,9 @@ final class BackupDrill {
 
     private List<MailboxHistory> restoreAndRead(Copy copy, List<MailboxHistory> mailboxes) throws IOException {
         Path cluster = COPIES_DIRECTORY.resolve("cluster");
+        // The restored cluster adds a backup of its own to the store, and a copy can be restored twice.
+        Path store = COPIES_DIRECTORY.resolve("store");
+        Programs.runProgram("cp", "-al", copy.directory(), store);
         Programs.runProgram(
                 launcher,
                 "cluster",
@@ -187,7 +190,7 @@ final class BackupDrill {
                 "--frontends=1",
                 "--heap=1GiB",
                 "--storage-nodes=" + (random.nextBoolean() ? 1 : 3),
-                "--set=backup.url=file://" + copy.directory(),
+                "--set=backup.url=file://" + store,
                 "--set=backup.key_file=" + Sandbox.BACKUP_KEY_FILE);
         AdminClient restored = new AdminClient(launcher, cluster);
         try {
@@ -213,8 +216,8 @@ final class BackupDrill {
                     "cp",
                     "-a",
                     cluster.resolve("logs"),
-                    outputDirectory.resolve("restored-" + copy.directory().getFileName()));
-            Programs.runProgram("rm", "-rf", cluster);
+                    outputDirectory.resolve("restored-" + copy.interval().startNanos() / 1_000_000));
+            Programs.runProgram("rm", "-rf", cluster, store);
         }
     }
 
