@@ -320,3 +320,52 @@ Running three clusters on 8 cores was a mistake: it cost two campaigns their las
 An `overlap` run and a bug test shared the cores, and leaders changed without a fault. All 25 slow writes were deliveries, and all were acknowledged. The record
 has no sizes, so the cause is inferred: an upload may go on for 1.4 s, and the command that stores the email then has its own 2 s. The slowest took 3,404 ms.
 Ending that command at 2 s would turn a late 250 into a closed connection with an unknown outcome, so it is listed as `upload-time` instead.
+
+### The second check of release 0.4.0
+
+A sixth author, a model that wrote none of the product, compared the list above with the brief, the README, `reliability.md` and the guides on
+undos, backups, users' filters, outgoing mail and deleted mail. The list lacks these:
+
+| Promise | Source | Under faults |
+| --- | --- | --- |
+| Replay is several times faster than live traffic, and a cutover of 40 nodes stalls no client | Brief | No; `performance.md` measures it without faults. |
+| A commit that was reviewed is the one that runs; `undo report` equals the notice | `undo.md` | Only the revision |
+| A late forward is sent if the present script would send it | `design/user-filters.md` | No: `FORWARDED_ONCE` requires only the mail that every timeline forwards. |
+| No node writes to an unmarked store; `backup init`; `backup verify` | `cluster-backup.md` | No |
+| Rescans and rescores | `rescan.md` | No |
+
+Two gaps are now closed. `overlap` cancels forwards that a hijacker stores over ManageSieve, and each round restores an instant inside a commit.
+A restored cluster's `finished_at` shows which commits it completed.
+
+| Seeded bug | Seed | Violations |
+| --- | --- | --- |
+| [overlapping-repair-dropped](../patches/seeded-bugs/overlapping-repair-dropped.patch) | 5102 | 62,546 `OVERLAPPING_REPAIRS_ALL_APPLY`. All 38 runs of `undo verify` passed, because it uses the same plan. |
+| [backup-complete-before-upload](../patches/seeded-bugs/backup-complete-before-upload.patch) | 5103 | 27 of those and 1 `IDENTITY_IS_STABLE`, all in the second restore. The first restore passed. |
+| [sent-forward-unlisted](../patches/seeded-bugs/sent-forward-unlisted.patch) | 5105 | 54 `CANCELLED_FORWARD_IS_WITHDRAWN` |
+
+Each was one run on 3aad006b. The backup's bug loses up to 3 s, but the check sees only what was acknowledged before the command's process started.
+
+Every run had one round, and most shared 8 cores with a second cluster. `partial` stands for `campaign --storage-nodes 5 --partial-commits --backup`.
+
+| Product | Command | Faults | Undos | Result |
+| --- | --- | --- | --- | --- |
+| 3aad006b | `overlap --seed 5101`, without the new checks | 12 | 117 | Passed, with 3 restores |
+| 3aad006b | `partial --seed 5201`, likewise | 13 | 5 | Passed, with 3 restores and 2 staged undos |
+| 3aad006b | `campaign --seed 5301 --storage-nodes 5` | 9 | 5 | Passed |
+| 3aad006b | `overlap --seed 5104` | 9 | 241 | Passed, with 4 restores |
+| 3aad006b | `overlap --seed 5106 --storage-nodes 5` | 15 | 231 | Passed, with 4 restores |
+| 6840c9b0 | `suite` | 17 | 10 | Passed |
+| 3587aa58 | `overlap --seed 5107` | 12 | 162 | The record and 3 restores were right. The runner failed in the fourth, below. |
+| 3587aa58 | `partial --seed 5202` | 5 | 5 | The same. It drew no partial commit. |
+| 3587aa58 | `campaign --seed 5302 --storage-nodes 5` | 7 | 5 | P6, below. The record was right. |
+| 3587aa58, with the runner's fix | `overlap --seed 5107` | 10 | 167 | Passed, with 4 restores |
+| The same | `partial --seed 5202` | 5 | 5 | Passed, with 4 restores |
+
+These runs cancelled 124 hijackers' scripts, with 476 withdrawn and 902 sent forwards. Restored clusters completed and verified 14 commits.
+
+The new restore reused a copy that had been restored before. The first restored cluster had added its own backup to that store, so
+`backup status` asked for `--from`, as documented. Each restore now gets a store of its own.
+
+In seed 5302, one transaction with 6 recipients was acknowledged after 2,291 ms, and the limit is 2,250. It began 100 ms before a commit.
+No leader changed, but the coordinator had called a front-end slow a second earlier. It was one of the emails of realistic size, whose size the
+record lacks, so `upload-time` is the inferred cause. The seed was not repeated.
