@@ -360,6 +360,7 @@ Every run had one round, and most shared 8 cores with a second cluster. `partial
 | 3587aa58 | `campaign --seed 5302 --storage-nodes 5` | 7 | 5 | P6, below. The record was right. |
 | 3587aa58, with the runner's fix | `overlap --seed 5107` | 10 | 167 | Passed, with 4 restores |
 | The same | `partial --seed 5202` | 5 | 5 | Passed, with 4 restores |
+| The same | `partial --seed 4314`, reduced as above | 6 | 5 | Passed, with 4 restores. It is the only run here with stopped shards, in 3 undos. |
 
 These runs cancelled 124 hijackers' scripts, with 476 withdrawn and 902 sent forwards. Restored clusters completed and verified 14 commits.
 
