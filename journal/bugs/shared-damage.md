@@ -27,3 +27,13 @@ for a pass, so the limit is 2 minutes plus 3 s per corruption. The cluster must 
 `scrub age seconds` cannot end the wait: a pass that resumes after a restart may have read the first rows before the damage.
 
 **Tests.** `ScrubberTest.scrubFindsTheNextDamagedValueOneSliceAfterARepair` fails with the fixed delay.
+
+No complete round of this fault alone has passed with the replacement. Both runs had four cores of a machine with a load of 115 to 225.
+
+| Scrub | Result |
+| --- | --- |
+| Unchanged | Three faults passed in 135 s, 310 s and 531 s. The run was stopped in the fourth. |
+| Faster | Six faults passed in 54 s to 195 s, and no repair failed. Then a replay without a fault exceeded 2 minutes at 124,000 of 204,000 verbs, which violated `UNDO_COMPLETES_OR_ABORTS`. The final checks of 122,138 emails found nothing else. |
+
+That replay was progressing, with slow nodes and 16 leadership transfers, as in H3. The wait contributes: the workload runs
+meanwhile, so each fault and each full undo is larger than the last.
