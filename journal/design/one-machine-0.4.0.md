@@ -104,3 +104,19 @@ Both loaded 2,001,611 verbs with 403,454 deliveries, and changed 6,987 mailboxes
 
 The window has 5.03 million verbs, and 17,326 mailboxes change. Wait: at most 1.5 s. The standard ranges do not overlap, but the gain of 0.88 s
 is less than the 1.13 s width of the older range.
+
+### Body rule
+
+| 7fb626f8, `body --scale 0.2 --warmup-seconds 30` | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Undo, s | 9.53; 7.43; 6.43 | 4.32; 3.21; 3.77 |
+| Client p99, ms | 112; 71; 64 | 102; 98; 126 |
+| The same before the undo | 30; 19; 18 | 87; 24; 28 |
+| Storage CPU, s | 61.2; 49.4; 43.5 | 27.8; 20.0; 24.4 |
+| Disk reads, MB | 2,377; 2,305; 2,359 | 335; 290; 288 |
+| Cores in use before the undo | 3.46; 3.35; 3.43 | 4.15; 3.73; 3.98 |
+| Load, verbs/s; CPU per loaded verb, µs | 5,861; 1,557 | 2,992; 2,297 |
+| Wait, s | 9; 0; 0 | 27; 0; 0 |
+
+The load of 0.4.0 ran at half the rate, with 48% more CPU for each verb; 037aba13 had needed 10% more. Each is one load, and the wait during it was not
+recorded, so a busy host and a regression cannot be told apart. Alternating runs of `bench serve lmtp --message-bytes 75000` would decide that.
