@@ -33,7 +33,10 @@ def change_keywords(cluster: LocalCluster, stopped: threading.Event, outcomes: l
             session = cluster.open_imap(ADDRESS)
             session.require_ok("SELECT Archive")
         uids = ",".join(map(str, sorted(generator.sample(range(1, MESSAGE_COUNT), 200))))
-        outcomes.append(session.execute(f"UID STORE {uids} +FLAGS.SILENT (label)").outcome)
+        reply = session.execute(f"UID STORE {uids} +FLAGS.SILENT (label)")
+        outcomes.append("refused" if "[UNAVAILABLE]" in reply.text else reply.outcome)
+        if reply.outcome != "ok":
+            print(f"write: {reply.outcome}: {reply.text}", flush=True)
 
 
 def reproduce_bug(options) -> str | None:

@@ -69,6 +69,11 @@ public final class PartBuilder {
         return throttle.refusesWrites();
     }
 
+    /** Starts refusing writes whatever rework they have caused, because replaying them takes too long. */
+    public void throttleWrites() {
+        throttle.revokeBudget();
+    }
+
     /** Returns whether the last part belongs to a stage. */
     public boolean isStaging() {
         return stage != null;

@@ -13,6 +13,7 @@ final class WriteThrottle {
     private static final int GAINED_PARTS_PER_ADMISSION = 16;
 
     private int reworkBudget = INITIAL_REWORK_BUDGET;
+    private boolean isBudgetRevoked;
     private boolean isAdmitting;
     private int gainedPartCount;
     private int admittedPendingPageCount = Integer.MAX_VALUE;
@@ -22,7 +23,15 @@ final class WriteThrottle {
     }
 
     void onFirstPassPart() {
-        reworkBudget += REWORK_BUDGET_PER_PART;
+        if (!isBudgetRevoked) {
+            reworkBudget += REWORK_BUDGET_PER_PART;
+        }
+    }
+
+    /** Starts the refusals at once. */
+    void revokeBudget() {
+        isBudgetRevoked = true;
+        reworkBudget = -1;
     }
 
     /**

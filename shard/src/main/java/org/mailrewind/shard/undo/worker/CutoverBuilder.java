@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
@@ -14,6 +15,12 @@ import org.mailrewind.store.cutover.PartBuilder;
  * one has the outcome {@code DONE}. One thread uses it at a time. Discard it after an exception.
  */
 public final class CutoverBuilder {
+    /**
+     * If a write takes longer to replay than to apply, each part of a stage has more writes to follow than the previous one.
+     * The stage would then never use up a budget that counts parts.
+     */
+    private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final long undo;
     private final MailboxReplayer replayer;
     private final PartBuilder parts;
@@ -60,7 +67,11 @@ public final class CutoverBuilder {
         }
         EncodedPart encoded = parts.findSettlement(mailbox);
         if (encoded == null) {
+            long startNanos = System.nanoTime();
             replayer.catchUp(mailbox, isCancelled);
+            if (parts.isStaging() && System.nanoTime() - startNanos > MAX_CATCH_UP_NANOS) {
+                parts.throttleWrites();
+            }
             encoded = parts.buildPart(mailbox, new ReplayedDiff(replayer, mailbox), createNoticeHeader(timeMs));
         }
         if (encoded.isSealed()) {
