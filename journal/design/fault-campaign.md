@@ -320,6 +320,7 @@ Running three clusters on 8 cores was a mistake: it cost two campaigns their las
 An `overlap` run and a bug test shared the cores, and leaders changed without a fault. All 25 slow writes were deliveries, and all were acknowledged. The record
 has no sizes, so the cause is inferred: an upload may go on for 1.4 s, and the command that stores the email then has its own 2 s. The slowest took 3,404 ms.
 Ending that command at 2 s would turn a late 250 into a closed connection with an unknown outcome, so it is listed as `upload-time` instead.
+A script has since shown that the inference was half wrong: later chunks and a delivery's storing command may take 60 s, and one got 250 after 16 s.
 
 ### The second check of release 0.4.0
 

@@ -18,6 +18,8 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     /** Bounds what a slow client costs the others. */
     private static final long MAX_CONSUMPTION_MS = 100;
 
+    private static final long MAX_RETRY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     final CompletableFuture<R> result = new CompletableFuture<>();
     /** No attempt starts after this time. */
     long deadlineNanos;
@@ -47,6 +49,9 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     /** Attempts that are unanswered or ended without a known outcome. */
     int unresolvedAttemptCount;
+
+    /** A refused call is not repeated this close to its deadline, at which an unanswered attempt would make its outcome unknown. */
+    private long retryMarginNanos;
 
     String lastError = "it has no leader";
 
@@ -88,6 +93,15 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
             deadlineNanos = nowNanos + ShardClient.MAILBOX_TIMEOUT.toNanos();
             answerDeadlineNanos = deadlineNanos;
         }
+    }
+
+    /** Notes that the leader has refused an attempt for lack of resources. */
+    void recordRefusal(long nowNanos) {
+        retryMarginNanos = Math.max(retryMarginNanos, Math.min(MAX_RETRY_MARGIN_NANOS, (deadlineNanos - nowNanos) / 6));
+    }
+
+    boolean canRetry(long nowNanos) {
+        return deadlineNanos - nowNanos > (unresolvedAttemptCount == 0 ? retryMarginNanos : 0);
     }
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {

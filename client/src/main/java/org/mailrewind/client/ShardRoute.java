@@ -165,7 +165,7 @@ final class ShardRoute {
         }
         long now = nanoClock.getAsLong();
         for (ShardCall<?, ?> call : pendingCalls) {
-            if (!node.equals(call.target) && now - call.deadlineNanos < 0) {
+            if (!node.equals(call.target) && call.canRetry(now)) {
                 beginAttempt(call, node);
                 actions.add(() -> send(call, node));
             }
@@ -291,6 +291,9 @@ final class ShardRoute {
             if (node.equals(call.target)) {
                 call.target = null;
                 call.lastError = failure.getMessage();
+            }
+            if (!leaderLost) {
+                call.recordRefusal(nanoClock.getAsLong());
             }
             recordHint(failure);
             if (leaderLost && node.equals(leader)) {

@@ -89,6 +89,20 @@ class ShardRouteTest {
     }
 
     @Test
+    void refusedCallKeepsItsKnownOutcomeAtTheDeadline() {
+        CompletableFuture<MailboxResponse> result = startWrite();
+        rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVERLOADED));
+        tickAt(1);
+        rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVERLOADED));
+
+        tickAt(DEADLINE_NANOS - 1);
+        tickAt(DEADLINE_NANOS);
+
+        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown())
+                .isFalse();
+    }
+
+    @Test
     void doesNotRepeatACancelledCall() {
         CompletableFuture<MailboxResponse> result = startWrite(call -> call.resolutionDeadlineNanos = 1L << 40);
         rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVERLOADED));
