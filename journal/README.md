@@ -36,6 +36,7 @@ Each patch applies to the commit that it or its entry names.
 - [Raising the feature level](design/feature-level.md)
 - [Figures of release 0.1.0](design/figures-0.1.0.md)
 - [Figures of release 0.2.0](design/figures-0.2.0.md)
+- [Five nodes, for release 0.4.0](design/five-nodes-0.4.0.md)
 - [The full size and 120 nodes, for release 0.2.0](design/full-size-0.2.0.md)
 - [The full size, for release 0.4.0](design/full-size-0.4.0.md)
 - [Storing guards, and numbering cutovers](design/guards.md)
@@ -65,6 +66,7 @@ Each patch applies to the commit that it or its entry names.
 - [`rebuild_delay` counts across elections](design/rebuild-delay.md)
 - [The recovery fence](design/recovery-fence.md)
 - [Requests go through another node when a link fails](design/relayed-requests.md)
+- [Checks of release 0.4.0](design/release-checks-0.4.0.md)
 - [The cost of replaying a mailbox](design/replay-cost.md)
 - [Header parsing in a replay](design/replay-header-parsing.md)
 - [Reading a window sequentially](design/replay-segments.md)
@@ -92,7 +94,6 @@ Each patch applies to the commit that it or its entry names.
 - [Replay keeps only the divergence](design/streaming-replay.md)
 - [BODYSTRUCTURE, part fetches, downloads and imports](design/structure-cache.md)
 - [A text index for body rules](design/text-index.md)
-- [undo-latency-0.1.0.svg](design/undo-latency-0.1.0.svg)
 - [One leader thread and one pacer](design/undo-pacer.md)
 - [Checking undo against an independent model](design/undo-reference-model.md)
 - [Rehearsing undos, and the other steps on the commit](design/undo-rehearsal.md)
@@ -102,12 +103,69 @@ Each patch applies to the commit that it or its entry names.
 - [Speed work that was not applied](design/undo-speed-after-0.2.0.md)
 - [Keeping clients fast during an undo](design/undo-throttle.md)
 - [Unmerged patches](design/unmerged-work.md)
+- [Checking the upgrade to 0.4.0](design/upgrade-check-0.4.0.md)
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
 - [The language of users' scripts, and ManageSieve](design/user-script-language.md)
 - [Writing rows behind (not merged)](design/write-behind.md)
 
 ## Bugs
 
+- [Known issues that have no script (B1, B4, W13, H9, S7)](bugs/B1-B4-W13-H9-S7-known-issues-without-a-script.md)
+- [The target scale is not demonstrated (B11)](bugs/B11-scale-is-not-demonstrated.md)
+- [B2: a large delivery took over 2 s during an undo](bugs/B2-large-write-during-undo.md)
+- [B3: a COPY of over 500 messages stayed partial after a failure](bugs/B3-partial-copy.md)
+- [B4: a user who outran a staged cutover had writes refused until it ended](bugs/B4-writes-refused-during-cutover.md)
+- [B5: deliveries exceeded the quota](bugs/B5-quota-exceeded.md)
+- [B6: a notice could omit records](bugs/B6-limits-of-notices.md)
+- [STORE of an expunged message returns no FETCH response (B7)](bugs/B7-store-of-an-expunged-message.md)
+- [B8, core-4 and H14: what the retention budget drops, and what escapes it](bugs/B8-core-4-H14-retention-budget.md)
+- [Pages of the manual contradicted each other (B9)](bugs/B9-pages-that-contradict-each-other.md)
+- [C10, C11 and C13: gaps in the checks of replication](bugs/C10-C11-C13-gaps-in-the-checks-of-replication.md)
+- [The seeds of UndoPropertyTest did not reproduce (C3)](bugs/C3-property-test-seeds-do-not-reproduce.md)
+- [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
+- [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
+- [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
+- [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
+- [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
+- [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
+- [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
+- [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
+- [A dead node blocked an upgrade, and a revoked session ran on during one (H16, S7)](bugs/H16-S7-upgrade-leftovers.md)
+- [H17: a disk that only reads slowly keeps its leaderships](bugs/H17-slow-reads.md)
+- [H18: a search in an email that is all header ended a front-end](bugs/H18-search-in-a-huge-header.md)
+- [H3: on an overloaded machine an undo phase exceeds 2 minutes (open)](bugs/H3-undo-on-overloaded-machine.md)
+- [H4: one large mailbox aborted `undo run` for all](bugs/H4-large-mailbox-aborts-undo.md)
+- [H6, H15, W16, S3, S9: limits that remain](bugs/H6-H15-W16-S3-S9-open-limits.md)
+- [Admin requests continued after their client had left (H6)](bugs/H6-abandoned-admin-requests.md)
+- [The spool: one user could fill it, stall others with it, or end the front-end (H8, H15, protocols-2)](bugs/H8-H15-protocols-2-spool.md)
+- [L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover](bugs/L1-trash-folder-of-a-mail-program.md)
+- [L10: after an upgrade, undos still applied the earlier release's rules](bugs/L10-commit-under-earlier-rules.md)
+- [L11: the library counts a configuration entry's write in a later term](bugs/L11-outdated-configuration-callback.md)
+- [L12: unread mail in a translated Gmail export was imported as read](bugs/L12-translated-gmail-labels.md)
+- [L3, L4, H10 and H2: a replica cannot tell a restored disk from a current one](bugs/L3-L4-H10-H2-restored-or-current-disk.md)
+- [L3: two emptied disks lose mail without a warning](bugs/L3-two-emptied-disks.md)
+- [A replica and its copy outvoted the correct one (L5)](bugs/L5-copy-outvotes-correct-replica.md)
+- [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
+- [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
+- [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
+- [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
+- [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
+- [S6: a sender could give mail the header field of an undo notice](bugs/S6-sender-imitates-notice.md)
+- [Limits of erasure and of damage detection that stay open (S8, W11, W18)](bugs/S8-W11-W18-open-limits-of-storage.md)
+- [S8: deleted mail can stay beyond the erasure bound (open)](bugs/S8-erasure-has-exceptions.md)
+- [S9: imported weak password hashes stayed weak](bugs/S9-weak-components.md)
+- [Three observations from development (W11, W12, W13)](bugs/W11-W12-W13-unexplained-observations.md)
+- [A new coordinator leader did not widen points in time](bugs/W14-new-leader-ignores-clock-skew.md)
+- [W16: header padding hid a field from the filter](bugs/W16-header-padding.md)
+- [W17: a rescan lacked input that nothing recorded, and trains Bayes](bugs/W17-unrecorded-rescan-input.md)
+- [W18: status calls a replica healthy until its damage is read](bugs/W18-unread-damage.md)
+- [W19: INTERNALDATE lost its zone, and ENVELOPE omitted addresses](bugs/W19-served-values.md)
+- [A mistyped `--cancel-client` committed an empty undo](bugs/W2-unmatched-client.md)
+- [`undo commit` could commit a repair that its operator had not seen (W20)](bugs/W20-commit-without-revision.md)
+- [Wrong clocks stamped mail (W4, W10)](bugs/W4-W10-wrong-clocks.md)
+- [Times from a wrong clock refused valid repairs](bugs/W5-wrong-times-refuse-repairs.md)
+- [W8: a deleted copy returned beside its source, a second message went to Junk, and opened mail returned unread](bugs/W8-copies-of-misfiled-mail.md)
+- [A recovery reused the identifiers of lost mail, and erased that mail (W9, L6)](bugs/W9-L6-recovery-reuses-identifiers.md)
 - [The shipped Prometheus job could not scrape a front-end (admin-1)](bugs/admin-1-prometheus-cannot-scrape-frontends.md)
 - [Imports and exports that exited with 0 after losing or changing mail (admin-2, -3, -4, -6, -9, -10, -12)](bugs/admin-2-3-4-6-9-10-12-import-and-export.md)
 - [Console drafts and a repeated import (admin-5, admin-8, admin-11)](bugs/admin-5-8-11-drafts-and-import-retries.md)
@@ -119,30 +177,18 @@ Each patch applies to the commit that it or its entry names.
 - [A leader change ended the pause of an adopted commit (adopt-4)](bugs/adopt-4-leader-change-ends-pause.md)
 - [Refusals of a filter and of add-node were not stored under their key (adopt-5)](bugs/adopt-5-refusals-are-not-stored.md)
 - [Status showed port 0 for an absent listener (adopt-6)](bugs/adopt-6-status-shows-port-0.md)
-- [Known issues that have no script (B1, B4, W13, H9, S7)](bugs/B1-B4-W13-H9-S7-known-issues-without-a-script.md)
-- [The target scale is not demonstrated (B11)](bugs/B11-scale-is-not-demonstrated.md)
-- [B2: a large delivery took over 2 s during an undo](bugs/B2-large-write-during-undo.md)
-- [B3: a COPY of over 500 messages stayed partial after a failure](bugs/B3-partial-copy.md)
-- [B4: a user who outran a staged cutover had writes refused until it ended](bugs/B4-writes-refused-during-cutover.md)
-- [B5: deliveries exceeded the quota](bugs/B5-quota-exceeded.md)
-- [B6: a notice could omit records](bugs/B6-limits-of-notices.md)
-- [STORE of an expunged message returns no FETCH response (B7)](bugs/B7-store-of-an-expunged-message.md)
-- [B8, core-4 and H14: what the retention budget drops, and what escapes it](bugs/B8-core-4-H14-retention-budget.md)
-- [Pages of the manual contradicted each other (B9)](bugs/B9-pages-that-contradict-each-other.md)
 - [A restore picked the wrong files of deleted mail (backup-1, backup-2)](bugs/backup-1-2-restore-picks-wrong-files.md)
 - [An import that was repeated after the upgrade duplicated moved mail (backup-3)](bugs/backup-3-import-rerun-after-upgrade.md)
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
 - [A rescan drew conclusions from symbols that the first scan had skipped](bugs/backup-5-6-7-rescan-trusts-truncated-scan.md)
 - [An mbox import dropped Dovecot's flags below a stale `X-Mozilla-Status` (backup-8)](bugs/backup-8-stale-thunderbird-field.md)
 - [A jump of the clocks expired the backup](bugs/backup-clock-jump.md)
+- [Moving the backup to another store](bugs/backup-store-move.md)
 - [A store that looked empty lost its history](bugs/backup-unmounted-store.md)
 - [bounds-1: a password change left a COPY of over 500 messages partial](bugs/bounds-1-password-change-interrupts-copy.md)
 - [bounds-2, -3, -5: regressions from the fixes of W16, serve-1 and W17](bugs/bounds-2-3-5-regressions-of-fallbacks.md)
 - [bounds-4: an undo that could not advance refused large mail without a time limit](bugs/bounds-4-stalled-undo-defers-large-mail.md)
 - [bounds-6: a purge was listed as cancelled although the undo skipped its mailbox](bugs/bounds-6-purge-listed-as-cancelled.md)
-- [C10, C11 and C13: gaps in the checks of replication](bugs/C10-C11-C13-gaps-in-the-checks-of-replication.md)
-- [The seeds of UndoPropertyTest did not reproduce (C3)](bugs/C3-property-test-seeds-do-not-reproduce.md)
-- [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
 - [The fault checker required a return beside a remaining copy (campaign-1)](bugs/campaign-1-checker-requires-return-beside-copy.md)
 - [A cancelled `COPY` lost an email whose source another client had deleted](bugs/cancelled-copy-loses-email.md)
 - [Cancelling an upload lost the discarded email that it duplicated](bugs/cancelled-upload-of-discarded-mail.md)
@@ -163,6 +209,8 @@ Each patch applies to the commit that it or its entry names.
 - [A deleted copy of a cancelled copy returns beside the original (cycle-2, open)](bugs/cycle-2-copy-of-cancelled-copy.md)
 - [An expunged stale copy returns beside a copy that the undo kept (cycle-3, open)](bugs/cycle-3-stale-copy-beside-kept-copy.md)
 - [A paged COPY drops `\Deleted` from a live message's copy (cycle-4, open)](bugs/cycle-4-copy-drops-deleted-flag.md)
+- [A returned shard committed its earlier replay](bugs/degraded-1-returned-shard-commits-earlier-replay.md)
+- [A returned shard reclaimed the history of an open undo](bugs/degraded-2-returned-shard-reclaims-open-undo.md)
 - [delivery-1, delivery-2: a regex key with U+1C80 never finished compiling](bugs/delivery-1-delivery-2-regex-case-folding.md)
 - [delivery-10, delivery-18: slow body tests kept an email from ever being delivered](bugs/delivery-10-18-slow-body-tests.md)
 - [delivery-11, W16: a delivery applied with test results that were no longer true](bugs/delivery-11-W16-stale-verdict.md)
@@ -172,6 +220,7 @@ Each patch applies to the commit that it or its entry names.
 - [A rescan with an unchanged rspamd moved mail](bugs/delivery-3-7-8-16-20-23-clients-1-2-W17-rescan-input.md)
 - [`duplicate` and `mailboxexists` answered from the wrong timeline](bugs/delivery-5-6-9-17-undo-5-races-7-12-mailbox-tests-across-timelines.md)
 - [A recovered shard depended on one copy (discard-2)](bugs/discard-2-single-copy-after-recovery.md)
+- [A user filter was not installed in a dormant mailbox](bugs/dormant-user-filter.md)
 - [edition-1: rule 10 stopped at the family](bugs/edition-1-reliance-across-families.md)
 - [An encoded MD5-crypt hash was refused](bugs/encoded-md5-crypt-is-refused.md)
 - [Adopted filters were not ordered against the open repair (epoch-1, epoch-2)](bugs/epoch-1-adopted-filter-and-repair-order.md)
@@ -190,6 +239,7 @@ Each patch applies to the commit that it or its entry names.
 - [Restoring a newer backup after an older one lowers UIDs (export-9)](bugs/export-9-newer-backup-lowers-uids.md)
 - [Two exports could write to one directory](bugs/export-lock.md)
 - [An export omitted the user's scripts](bugs/export-omitted-scripts.md)
+- [A failed verification held the history without a limit](bugs/failed-verification-pins-history.md)
 - [Two fault runs outside CI report violations](bugs/fault-runs-with-violations.md)
 - [An undo that spanned a forced recovery committed a replaced repair, or never ended (faults-1, faults-2, faults-3)](bugs/faults-1-2-3-undo-across-a-recovery.md)
 - [faults-4: a second follow-up notice did not replace the first](bugs/faults-4-follow-up-expires-early.md)
@@ -202,21 +252,6 @@ Each patch applies to the commit that it or its entry names.
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
 - [An undo that cancels an APPEND left a running COPY partial (group-4)](bugs/group-4-cancelled-append-interrupts-copy.md)
 - [A family of over 16,384 messages loses its guard (guard-1)](bugs/guard-of-large-family.md)
-- [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
-- [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
-- [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
-- [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
-- [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
-- [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
-- [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
-- [A dead node blocked an upgrade, and a revoked session ran on during one (H16, S7)](bugs/H16-S7-upgrade-leftovers.md)
-- [H17: a disk that only reads slowly keeps its leaderships](bugs/H17-slow-reads.md)
-- [H18: a search in an email that is all header ended a front-end](bugs/H18-search-in-a-huge-header.md)
-- [H3: on an overloaded machine an undo phase exceeds 2 minutes (open)](bugs/H3-undo-on-overloaded-machine.md)
-- [H4: one large mailbox aborted `undo run` for all](bugs/H4-large-mailbox-aborts-undo.md)
-- [Admin requests continued after their client had left (H6)](bugs/H6-abandoned-admin-requests.md)
-- [H6, H15, W16, S3, S9: limits that remain](bugs/H6-H15-W16-S3-S9-open-limits.md)
-- [The spool: one user could fill it, stall others with it, or end the front-end (H8, H15, protocols-2)](bugs/H8-H15-protocols-2-spool.md)
 - [history-1: followers cut over skipped mailboxes](bugs/history-1-follower-ignores-skip.md)
 - [Forwarding ended early after a paused commit (history-2)](bugs/history-2-forwarding-ends-early.md)
 - [FETCH BODY[] ended with BYE while a cutover refused writes (history-3)](bugs/history-3-body-fetch-during-cutover.md)
@@ -239,18 +274,9 @@ Each patch applies to the commit that it or its entry names.
 - [Restoring one folder brought back mail that had moved (import-4)](bugs/import-4-folder-restore-misfiles-moved-mail.md)
 - [An import activated a script that Dovecot did not run (sieve-2)](bugs/import-activated-wrong-script.md)
 - [An import lost the subscription of a folder named " "](bugs/import-loses-blank-subscription.md)
+- [An earlier notice kept the subjects of a cancelled import](bugs/import-notice.md)
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
-- [L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover](bugs/L1-trash-folder-of-a-mail-program.md)
-- [L10: after an upgrade, undos still applied the earlier release's rules](bugs/L10-commit-under-earlier-rules.md)
-- [L11: the library counts a configuration entry's write in a later term](bugs/L11-outdated-configuration-callback.md)
-- [L12: unread mail in a translated Gmail export was imported as read](bugs/L12-translated-gmail-labels.md)
-- [L3, L4, H10 and H2: a replica cannot tell a restored disk from a current one](bugs/L3-L4-H10-H2-restored-or-current-disk.md)
-- [L3: two emptied disks lose mail without a warning](bugs/L3-two-emptied-disks.md)
-- [A replica and its copy outvoted the correct one (L5)](bugs/L5-copy-outvotes-correct-replica.md)
-- [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
-- [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
-- [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
 - [limits-1, limits-9, limits-3, limits-4, H7: parsers used more memory than was reserved](bugs/limits-1-limits-9-limits-3-limits-4-H7-parser-memory.md)
 - [limits-10, H5, limits-11: large cutovers ended nodes or could not commit](bugs/limits-10-H5-limits-11-large-cutovers.md)
 - [Four searches froze a front-end (limits-12)](bugs/limits-12-header-search-never-yields.md)
@@ -350,9 +376,13 @@ Each patch applies to the commit that it or its entry names.
 - [Full disks went unreported and stopped shards (replication-6, operator-18, operator-19, recovery-9)](bugs/replication-6-operator-18-19-recovery-9-full-disks.md)
 - [replication-7 and recovery-10: a node that cannot serve reports ready](bugs/replication-7-recovery-10-false-readiness.md)
 - [replication-8 and recovery-8: a leader change during an install starts a loop](bugs/replication-8-recovery-8-install-loop.md)
+- [A mailbox's report omitted scripts and outgoing mail](bugs/report-omits-scripts.md)
 - [A rescan logged text of an email's header](bugs/rescan-logs-header-text.md)
+- [A rescore gave other scores than a scan](bugs/rescore-differs-from-scan.md)
 - [restart-1: a disk that filled while another voter was demoted stopped the shard](bugs/restart-1-full-voter-blocks-promotion.md)
 - [Restoring expunged mail by a time range removed sent mail](bugs/restore-by-cancelled-range.md)
+- [A restore competed with a mail program's junk filter](bugs/restore-competes-with-client-filter.md)
+- [A restore never ended in a mailbox of over 200,000 messages](bugs/restore-never-ends-in-large-mailbox.md)
 - [A restore gave identical emails the wrong dates](bugs/restore-swaps-dates-of-identical-emails.md)
 - [A retry got 452 from the mailbox that its first attempt had filled](bugs/retry-refused-by-its-own-copy.md)
 - [A revert took returned mail that the user had seen](bugs/returned-mail-is-not-shown-again.md)
@@ -361,12 +391,6 @@ Each patch applies to the commit that it or its entry names.
 - [Discarded replicas erased mail that the survivor lacked (runbook-2, runbook-3)](bugs/runbook-2-3-kept-mail-is-guessed.md)
 - [A commit applied a colleague's next undo from the console (runbook-4)](bugs/runbook-4-commit-takes-console-undo.md)
 - [Three imports that misfiled or omitted mail (runbook-5, runbook-6, runbook-7)](bugs/runbook-5-6-7-imports.md)
-- [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
-- [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
-- [S6: a sender could give mail the header field of an undo notice](bugs/S6-sender-imitates-notice.md)
-- [S8: deleted mail can stay beyond the erasure bound (open)](bugs/S8-erasure-has-exceptions.md)
-- [Limits of erasure and of damage detection that stay open (S8, W11, W18)](bugs/S8-W11-W18-open-limits-of-storage.md)
-- [S9: imported weak password hashes stayed weak](bugs/S9-weak-components.md)
 - [A retry to a full mailbox's second name gets 452 (salt-1)](bugs/salt-1-retry-to-second-name.md)
 - [A node of 0.2.0 led a recovered shard and reused UIDs (salvage-1)](bugs/salvage-1-old-peer-leads-recovered-shard.md)
 - [A salvage dropped bodies that the checkpoint or the log held (salvage-2)](bugs/salvage-2-salvage-drops-intact-bodies.md)
@@ -378,9 +402,11 @@ Each patch applies to the commit that it or its entry names.
 - [A salvage or a discard dropped readable mail](bugs/salvage-full-disk-drops-mail.md)
 - [scale-1: a rescanned score of 16 of 20 counted as 100%](bugs/scale-1-rescan-uses-old-spam-scale.md)
 - [scan-1: rspamd skipped checks above the spam threshold](bugs/scan-1-truncated-scans.md)
+- [The check of an undo's scope was slow, and needed every named shard](bugs/scope-check-of-an-undo.md)
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
+- [Repeated `DAMAGED_BODIES` faults destroy every copy of a body, and its shard stops](bugs/shared-damage.md)
 - [`sieve get` escaped line breaks (sieve-1)](bugs/sieve-get-escaped-line-breaks.md)
 - [snapshot-1, L3, L4 and replication-1: further evidence of a restore](bugs/snapshot-1-L3-L4-further-evidence-of-a-restore.md)
 - [space-1, space-2 and space-3: the retention budget and an operator's purges and deletions](bugs/space-1-2-3-retention-budget-and-operations.md)
@@ -388,6 +414,8 @@ Each patch applies to the commit that it or its entry names.
 - [spool-1: over SMTP, a nearly full mailbox kept an email's other recipients deferred](bugs/spool-1-full-mailbox-defers-others.md)
 - [An import that continued past the quota lost UIDs (spool-2)](bugs/spool-2-import-past-quota-loses-uids.md)
 - [Two fixes for large headers went too far (spool-3, spool-4)](bugs/spool-3-4-large-headers.md)
+- [A stage never caught up with its mailbox's writes](bugs/stage-never-catches-up.md)
+- [Requests and replays beside a stage](bugs/stages-1-2-3-neighbours-of-a-stage.md)
 - [A stale upload ended a guard](bugs/stale-upload-ends-guard.md)
 - [storage-1: the horizon passed an open undo's rewind time](bugs/storage-1-horizon-passes-open-undo.md)
 - [A checkpoint certified damaged bytes (storage-2 to -5, recovery-2, recovery-3)](bugs/storage-2-3-4-5-recovery-2-3-checkpoint-certifies-damage.md)
@@ -410,18 +438,7 @@ Each patch applies to the commit that it or its entry names.
 - [undo-8: restoring a mailbox hid what the repair removed from it](bugs/undo-8-restored-mailbox-hides-removals.md)
 - [undo-9: a rescued message ended twice in INBOX](bugs/undo-9-rescued-message-duplicated.md)
 - [`UndoCyclesIT` failed now and then after pending returns](bugs/undo-cycles-test-lacks-returns.md)
-- [Three observations from development (W11, W12, W13)](bugs/W11-W12-W13-unexplained-observations.md)
-- [A new coordinator leader did not widen points in time](bugs/W14-new-leader-ignores-clock-skew.md)
-- [W16: header padding hid a field from the filter](bugs/W16-header-padding.md)
-- [W17: a rescan lacked input that nothing recorded, and trains Bayes](bugs/W17-unrecorded-rescan-input.md)
-- [W18: status calls a replica healthy until its damage is read](bugs/W18-unread-damage.md)
-- [W19: INTERNALDATE lost its zone, and ENVELOPE omitted addresses](bugs/W19-served-values.md)
-- [A mistyped `--cancel-client` committed an empty undo](bugs/W2-unmatched-client.md)
-- [`undo commit` could commit a repair that its operator had not seen (W20)](bugs/W20-commit-without-revision.md)
-- [Wrong clocks stamped mail (W4, W10)](bugs/W4-W10-wrong-clocks.md)
-- [Times from a wrong clock refused valid repairs](bugs/W5-wrong-times-refuse-repairs.md)
-- [W8: a deleted copy returned beside its source, a second message went to Junk, and opened mail returned unread](bugs/W8-copies-of-misfiled-mail.md)
-- [A recovery reused the identifiers of lost mail, and erased that mail (W9, L6)](bugs/W9-L6-recovery-reuses-identifiers.md)
+- [upgrade-1: values of level 4 reached replicas of 0.3.0](bugs/upgrade-1-level-4-values-in-old-logs.md)
 - [The refusal of web-1 was too wide](bugs/web-1-refusal-was-too-wide.md)
 - [The console misreported repairs (web-1 to web-9)](bugs/web-1-to-9-console.md)
 - [A cutover left a large COPY partial (wire-1)](bugs/wire-1-cutover-interrupts-copy.md)

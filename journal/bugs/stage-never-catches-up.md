@@ -10,7 +10,10 @@ has more writes to follow than the previous one. `WriteThrottle` refuses writes 
 the cheap writes of every large, busy mailbox.
 
 **A second bug.** The refusals reached clients as `BYE`, 60 times in one run. A front-end repeats a refused request every 25 ms, and its last attempt
-had almost no time for an answer, so the outcome became unknown. It now makes no attempt in the last 300 ms. This is the likely cause of the connection
-that the same test had once lost under load.
+had almost no time for an answer, so the outcome became unknown. It now makes no attempt in the last 300 ms.
+
+**What remains.** With the first fix alone, both scenarios of the script still committed only after their writer had stopped at 300 s, and `one-family` had 53 failed
+reads. With both fixes and the whole cluster on two cores, `LargeUndoIT` lost its connection. In a script with its commands, that was a `SUBSCRIBE` near the end of the commit,
+probably while the session read the 32,768 changes. On more cores it passes.
 
 **Tests.** `WriteThrottleTest`, `ShardRouteTest.refusedCallKeepsItsKnownOutcomeAtTheDeadline`, `LargeUndoIT` and `history/body_fetch_fails_during_cutover.py`.

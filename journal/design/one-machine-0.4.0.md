@@ -120,3 +120,8 @@ is less than the 1.13 s width of the older range.
 
 The load of 0.4.0 ran at half the rate, with 48% more CPU for each verb; 037aba13 had needed 10% more. Each is one load, and the wait during it was not
 recorded, so a busy host and a regression cannot be told apart. Alternating runs of `bench serve lmtp --message-bytes 75000` would decide that.
+
+## The load of 75 KB mail
+
+`bench/undo-scenario body --scale 0.07 --load-only`, three alternating runs on an idle machine. 037aba13, which had needed 10% more CPU than 0.3.0, took 2,494, 2,234
+and 2,331 µs per verb. e8101bdc took 2,365, 2,232 and 2,548. So nothing between them explains the 48% above.

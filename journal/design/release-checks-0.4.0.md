@@ -99,4 +99,5 @@ A model that wrote none of them read every change to an existing test. Three scr
 ## CI on an overloaded machine
 
 One run of `.ci/run` shared its 24 cores with a load average of 170. `RecoveryFenceTest` exceeded its 3 minutes, and the fault `suite` violated
-`SERVICE_RESUMES` after a power loss of all nodes: the JVMs took 20 s to start, and leaders on all three nodes kept stepping down. Nothing was changed for it.
+`SERVICE_RESUMES` after a power loss of all nodes: the JVMs took 20 s to start, and leaders on all three nodes kept stepping down. Nothing was changed for those two.
+`LargeUndoIT` also failed, and that was [a bug](../bugs/stage-never-catches-up.md).
