@@ -71,9 +71,9 @@ class LargeUndoIT {
         CLUSTER.multiplyInbox(address, 1 << 15);
 
         try (ExecutorService executor = Executors.newSingleThreadExecutor();
-                Transcript imap = CLUSTER.openImap(address)) {
-            imap.runImap("SELECT INBOX");
+                RetryingWriter writer = new RetryingWriter(address)) {
             Future<JsonNode> undo = executor.submit(() -> CLUSTER.runUndo(incident, "keep;"));
+            StringBuilder expectedFlagged = new StringBuilder("* SEARCH");
             for (int step = 1; !undo.isDone(); step++) {
                 for (String command : List.of(
                         "CREATE A",
@@ -82,14 +82,57 @@ class LargeUndoIT {
                         "UNSUBSCRIBE A",
                         "DELETE B",
                         "STORE " + step + " +FLAGS.SILENT (\\Flagged)")) {
-                    imap.runImap(command);
+                    writer.runWrite(command);
                 }
+                expectedFlagged.append(' ').append(step);
             }
             undo.get();
 
-            assertThat(imap.runImap("SEARCH KEYWORD $Wrong")).contains("* SEARCH");
+            assertThat(writer.imap.runImap("SEARCH KEYWORD $Wrong")).contains("* SEARCH");
+            assertThat(writer.imap.runImap("SEARCH 1:32768 FLAGGED")).contains(expectedFlagged.toString());
         }
         CLUSTER.run("undo", "verify");
+    }
+
+    /** Repeats a write that gets {@code BYE [UNAVAILABLE]}, the reply while a stage refuses its mailbox's writes. */
+    private static final class RetryingWriter implements AutoCloseable {
+        private static final int MAX_ATTEMPT_COUNT = 15;
+
+        private final String address;
+        private Transcript imap;
+
+        RetryingWriter(String address) throws IOException {
+            this.address = address;
+            imap = openInbox(address);
+        }
+
+        private static Transcript openInbox(String address) throws IOException {
+            Transcript imap = CLUSTER.openImap(address);
+            imap.runImap("SELECT INBOX");
+            return imap;
+        }
+
+        void runWrite(String command) throws IOException {
+            for (int attempt = 1; ; attempt++) {
+                imap.sendLine("write " + command);
+                String reply = imap.readUntil(line -> line.startsWith("write ") || line.startsWith("* BYE"))
+                        .getLast();
+                if (attempt == MAX_ATTEMPT_COUNT || !reply.startsWith("* BYE [UNAVAILABLE] The command may not")) {
+                    // An interrupted attempt may have applied.
+                    assertThat(reply)
+                            .as("the response to attempt %d of %s", attempt, command)
+                            .matches(attempt == 1 ? "write OK.*" : "write (OK|NO \\[(ALREADYEXISTS|NONEXISTENT)\\]).*");
+                    return;
+                }
+                imap.close();
+                imap = openInbox(address);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            imap.close();
+        }
     }
 
     @Test
