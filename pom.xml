@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.mailrewind</groupId>
   <artifactId>mailrewind</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Mailrewind</name>
   <description>A clustered IMAP/SMTP mail store that operators can undo.</description>

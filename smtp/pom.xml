@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.mailrewind</groupId>
     <artifactId>mailrewind</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>mailrewind-smtp</artifactId>
   <description>SMTP and LMTP sessions.</description>

@@ -8,10 +8,11 @@ public enum FeatureLevel {
     RELEASE_0_1(1),
     RELEASE_0_2(2),
     RELEASE_0_3(3),
-    RELEASE_0_4(4);
+    RELEASE_0_4(4),
+    RELEASE_0_5(5);
 
     /** The highest level that this program supports, and that of a new cluster. */
-    public static final FeatureLevel LATEST = RELEASE_0_4;
+    public static final FeatureLevel LATEST = RELEASE_0_5;
 
     private final int number;
 
@@ -30,6 +31,7 @@ public enum FeatureLevel {
                     + LATEST.number + ", so run a later one");
         }
         return switch ((int) number) {
+            case 5 -> RELEASE_0_5;
             case 4 -> RELEASE_0_4;
             case 3 -> RELEASE_0_3;
             case 2 -> RELEASE_0_2;

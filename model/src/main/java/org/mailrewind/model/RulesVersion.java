@@ -5,9 +5,10 @@ public enum RulesVersion {
     V1,
     V2,
     V3,
-    V4;
+    V4,
+    V5;
 
-    public static final RulesVersion LATEST = V4;
+    public static final RulesVersion LATEST = V5;
 
     /**
      * Inverts {@link #getStoredNumber}.
@@ -20,6 +21,7 @@ public enum RulesVersion {
             case 2 -> V2;
             case 3 -> V3;
             case 4 -> V4;
+            case 5 -> V5;
             default -> throw new IllegalArgumentException("undo rules version " + number + " is unknown");
         };
     }
@@ -31,6 +33,7 @@ public enum RulesVersion {
             case RELEASE_0_2 -> V2;
             case RELEASE_0_3 -> V3;
             case RELEASE_0_4 -> V4;
+            case RELEASE_0_5 -> V5;
         };
     }
 
@@ -41,6 +44,7 @@ public enum RulesVersion {
             case V2 -> 2;
             case V3 -> 3;
             case V4 -> 4;
+            case V5 -> 5;
         };
     }
 

@@ -45,6 +45,9 @@ public final class ShardCounters {
     /** Likewise for feature level 4. */
     long lastPositionBelowLevel4;
 
+    /** Likewise for feature level 5. */
+    long lastPositionBelowLevel5;
+
     /** Stored from feature level 4 on. */
     long duplicateWindowMs = DuplicateRecord.DEFAULT_WINDOW_MS;
 
@@ -98,6 +101,9 @@ public final class ShardCounters {
             counters.lastPositionBelowLevel4 = in.readVarint();
             counters.duplicateWindowMs = in.readVarint();
         }
+        if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            counters.lastPositionBelowLevel5 = in.readVarint();
+        }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
             counters.gaps = Stream.generate(() -> HistoryGap.decode(in, counters.featureLevel))
@@ -132,6 +138,9 @@ public final class ShardCounters {
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_4)) {
             out.putVarint(lastPositionBelowLevel4).putVarint(duplicateWindowMs);
+        }
+        if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            out.putVarint(lastPositionBelowLevel5);
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());

@@ -425,6 +425,12 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
                 : getPosition();
     }
 
+    public long getLastPositionBelowLevel5() {
+        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                ? getCounters().lastPositionBelowLevel5
+                : getPosition();
+    }
+
     /**
      * Returns the position after which a delivery's filter version still gives its recorded verdict. Earlier releases
      * decode some emails differently, and a salvage can replace their content.
@@ -434,7 +440,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         // Release 0.4.0 changes only spamtest, so ShardPlan excludes only the filters that use it.
         return switch (getFeatureLevel()) {
             case RELEASE_0_1, RELEASE_0_2 -> Long.MAX_VALUE;
-            case RELEASE_0_3, RELEASE_0_4 -> Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
+            case RELEASE_0_3, RELEASE_0_4, RELEASE_0_5 ->
+                Math.max(getLastPositionBelowLevel3(), LostContent.readLastEmailId(rows));
         };
     }
 

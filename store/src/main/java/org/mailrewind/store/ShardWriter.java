@@ -61,6 +61,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         }
         counters.lastPositionBelowLevel3 = getLastPositionBelowLevel3();
         counters.lastPositionBelowLevel4 = getLastPositionBelowLevel4();
+        counters.lastPositionBelowLevel5 = getLastPositionBelowLevel5();
         counters.featureLevel = counters.featureLevel.max(level);
     }
 

@@ -165,7 +165,12 @@ public sealed class Backend permits CopyBackend {
 
     /** Refuses {@code feature} as retryable until the cluster has reached this release's feature level. */
     void checkUpgradeFinished(String feature) {
-        if (getFeatureLevel() != FeatureLevel.LATEST) {
+        checkFeatureLevel(FeatureLevel.LATEST, feature);
+    }
+
+    /** Refuses {@code feature} as retryable until the cluster has reached {@code level}. */
+    void checkFeatureLevel(FeatureLevel level, String feature) {
+        if (!getFeatureLevel().isAtLeast(level)) {
             throw new UnavailableException(FeatureLevel.describeUpgradeRefusal(feature), false);
         }
     }

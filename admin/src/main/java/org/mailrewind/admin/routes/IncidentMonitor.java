@@ -36,7 +36,7 @@ public final class IncidentMonitor implements AutoCloseable {
 
     private void updateCount() {
         try {
-            incidentCount = isLeader.getAsBoolean() && backend.getFeatureLevel() == FeatureLevel.LATEST
+            incidentCount = isLeader.getAsBoolean() && backend.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
                     ? new IncidentSurvey(backend)
                             .findIncidents(backend.getTimeMs() - RANGE.toMillis(), null).stream()
                                     .filter(incident -> incident.findEndMs() == null)

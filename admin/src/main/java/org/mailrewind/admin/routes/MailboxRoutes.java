@@ -348,7 +348,7 @@ public record MailboxRoutes(Backend backend) {
     /** A front-end of release 0.2.0 cannot verify a wrapped hash. */
     private String checkSchemeAvailable(String password) {
         if (PasswordHashes.isWrapped(password)) {
-            backend.checkUpgradeFinished("use of the password scheme WRAPPED");
+            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "use of the password scheme WRAPPED");
         }
         return password;
     }
@@ -391,7 +391,7 @@ public record MailboxRoutes(Backend backend) {
         String address = getAddress(backend, request);
         GetHistory.Builder query = GetHistory.newBuilder().setAddress(address);
         request.findParameter("since").ifPresent(text -> {
-            backend.checkUpgradeFinished("history with `since`");
+            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "history with `since`");
             query.setSinceMs(Arguments.parseTimeMs("since", text, backend.getTimeMs()));
         });
         ControlResponse response = backend.callShard(

@@ -22,6 +22,7 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DomainNames;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.DomainWording;
 import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.store.notice.NoticePhrase;
@@ -77,7 +78,7 @@ public record NoticeRoutes(Backend backend) {
         int releasedPhraseCount = List.of(PHRASE_NAMES).indexOf(NoticePhrase.OFFLINE_CHANGES.getName());
         for (int index = releasedPhraseCount; index < wording.getPhrasesCount(); index++) {
             if (!wording.getPhrases(index).isEmpty()) {
-                backend.checkUpgradeFinished("use of the phrase " + PHRASE_NAMES[index]);
+                backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "use of the phrase " + PHRASE_NAMES[index]);
             }
         }
         return wording.build();

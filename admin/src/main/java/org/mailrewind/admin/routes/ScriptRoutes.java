@@ -8,6 +8,7 @@ import org.mailrewind.admin.http.Request;
 import org.mailrewind.admin.http.Router;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.PutScript;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptSet;
 
@@ -104,7 +105,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private String getAddress(Request request) {
-        backend.checkUpgradeFinished("`sieve` command");
+        backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "`sieve` command");
         return MailboxRoutes.getAddress(backend, request);
     }
 }

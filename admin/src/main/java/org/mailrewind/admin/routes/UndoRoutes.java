@@ -43,6 +43,7 @@ import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoConflicts;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.DomainNames;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * The undo commands. Each logs one coordinator command; the coordinator's leader does the rest.
@@ -353,11 +354,11 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
         if (repair.getCancelledClientsList().stream().anyMatch(client -> client.contains("/"))) {
             // A shard replica of an earlier release would fail to apply the directive that the others apply.
-            backend.checkUpgradeFinished("cancellation of a network");
+            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "cancellation of a network");
         }
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
         fields.findText("user_filter").ifPresent(source -> {
-            backend.checkUpgradeFinished("repair of a user's script");
+            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "repair of a user's script");
             repair.setUserFilterSource(Arguments.checkUserScript(source, hasRelay));
         });
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
@@ -372,7 +373,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             }
             backend.checkUpgraded("a rescan");
             if (isRescore) {
-                backend.checkUpgradeFinished("rescore");
+                backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "rescore");
             }
             repair.setRescan(Rescan.newBuilder().setRescore(isRescore).setCondition(condition.orElse("")));
         } else if (isRescore) {

@@ -19,6 +19,7 @@ import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
@@ -251,9 +252,11 @@ public final class Commands {
             case REGISTER_BACKUP_STORE -> nodes.registerBackupStore(command.getRegisterBackupStore());
             case UPDATE_PLACEMENT -> nodes.updatePlacement(command.getUpdatePlacement());
             case RAISE_FEATURE_LEVEL -> {
-                boolean hadPresentRules = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4);
+                FeatureLevel previousLevel = Topologies.getFeatureLevel(state.getTopology());
                 nodes.raiseFeatureLevel(command.getRaiseFeatureLevel());
-                if (!hadPresentRules && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4)) {
+                FeatureLevel level = Topologies.getFeatureLevel(state.getTopology());
+                // Each level has its own undo rules. Releases before 0.4.0 kept the replay, and their logs still apply.
+                if (level != previousLevel && level.isAtLeast(FeatureLevel.RELEASE_0_4)) {
                     undos.invalidateReplay();
                 }
             }

@@ -44,7 +44,7 @@ final class LayoutDiffBuilder {
 
     /** Returns the diff without its change records. */
     MailboxDiff build() {
-        diff.setDeleted(newPlan.isDeleted()).setRulesVersion(RulesVersion.V4.getStoredNumber());
+        diff.setDeleted(newPlan.isDeleted()).setRulesVersion(RulesVersion.LATEST.getStoredNumber());
         Set<String> liveFolders = layout.getFolders();
         addRecords(liveFolders, computeFolders(liveFolders), FOLDER_CHANGE_KIND_CREATED, FOLDER_CHANGE_KIND_REMOVED);
         // The stored subscriptions cost a scan.

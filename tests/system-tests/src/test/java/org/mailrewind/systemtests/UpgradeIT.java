@@ -103,7 +103,7 @@ class UpgradeIT {
             CommandResult refusal = cluster.execute("--retry-timeout", "1s", "undo", "rewind", "--to", incident);
             assertThat(refusal.exitStatus()).isEqualTo(1);
             assertThat(refusal.stderr()).contains("no undo can start until the cluster's upgrade has finished");
-            assertThat(postRegexFilter(cluster)).isEqualTo(release == PreviousRelease.RELEASE_0_3 ? 200 : 409);
+            assertThat(postRegexFilter(cluster)).isEqualTo(release.getFeatureLevel() >= 3 ? 200 : 409);
 
             cluster.run("cluster", "restart", "frontend1");
             cluster.waitUntilUpgraded();

@@ -214,7 +214,7 @@ public final class ShardPlan {
         return switch (getRulesVersion(undo)) {
             case V1, V2 -> DecodingVersion.RELEASE_0_2;
             case V3 -> DecodingVersion.RELEASE_0_3;
-            case V4 -> DecodingVersion.RELEASE_0_4;
+            case V4, V5 -> DecodingVersion.RELEASE_0_4;
         };
     }
 

@@ -55,14 +55,14 @@ public final class CutoverBuilder {
     /**
      * Replays the mailbox's newer verbs, and returns the next part. The mailbox must not be {@linkplain #isFinished finished}.
      *
-     * @return null below feature level 4, whose rows cannot hold guards; the commit then waits for the upgrade
+     * @return null below the latest feature level, because replay has only the latest rules; the commit then waits for the upgrade
      */
     public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
         isSinglePart = false;
         isPublished = mailbox.hasAppliedUndo(undo);
         CutoverPart.Builder part =
                 CutoverPart.newBuilder().setMailbox(mailbox.getId().value());
-        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        if (mailbox.getFeatureLevel() != FeatureLevel.LATEST) {
             return null;
         }
         EncodedPart encoded = parts.findSettlement(mailbox);
