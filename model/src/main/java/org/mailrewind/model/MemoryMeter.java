@@ -38,7 +38,7 @@ public final class MemoryMeter implements LongConsumer {
     public static final class LimitExceededException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        LimitExceededException(long maxBytes) {
+        public LimitExceededException(long maxBytes) {
             super("the operation needs more than " + (maxBytes >> 20)
                     + " MiB of memory; give the storage nodes a larger heap");
         }

@@ -2,6 +2,7 @@ package org.mailrewind.sieve;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
@@ -26,7 +27,7 @@ public final class HeaderTests {
     }
 
     /** Returns null if the script is invalid, is not {@linkplain SyntaxTree#isPure pure}, or has no such test or too many. */
-    public static @Nullable HeaderTests compile(String source) {
+    public static @Nullable HeaderTests compile(String source, LongConsumer memory) {
         try {
             SyntaxTree tree = new SyntaxTree(source);
             List<String> tests = tree.listHeaderTests();
@@ -35,7 +36,7 @@ public final class HeaderTests {
             }
             String commands = tests.stream().map(test -> "if " + test + "{}").collect(Collectors.joining());
             TokenReader reader = SieveScript.openReader(tree.getRequireCommands() + commands, Dialect.SITE_FILTER);
-            ScanPlan.Builder plan = new ScanPlan.Builder(_ -> {});
+            ScanPlan.Builder plan = SieveScript.startPlan(commands, memory);
             List<Condition> conditions = new CommandCompiler(reader, new TestCompiler(reader, plan))
                     .compileScript().stream()
                             .map(command ->

@@ -1,6 +1,7 @@
 package org.mailrewind.sieve;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.sieve.SyntaxTree.Action;
 import org.mailrewind.sieve.SyntaxTree.Branch;
@@ -27,8 +28,12 @@ public final class ScriptDifference {
     /**
      * Returns the detector, which reads no body and no folders. Returns null if a script is invalid or not {@linkplain
      * SyntaxTree#isPure pure}, or if the detector would save no time over running {@code newSource}.
+     *
+     * @param readsBody whether {@code newSource} has a body test
+     * @param memory as in {@link SieveScript#compileNew}
      */
-    public static @Nullable SieveScript compileDetector(String oldSource, String newSource) {
+    public static @Nullable SieveScript compileDetector(
+            String oldSource, String newSource, boolean readsBody, LongConsumer memory) {
         try {
             SyntaxTree oldTree = new SyntaxTree(oldSource);
             SyntaxTree newTree = new SyntaxTree(newSource);
@@ -37,12 +42,10 @@ public final class ScriptDifference {
             }
             ScriptDifference difference = new ScriptDifference();
             String commands = difference.compareLists(oldTree.getCommands(), newTree.getCommands());
-            if (commands.equals(REPORT)
-                    || (3 * difference.leafCount > 2 * newTree.getLeafCount()
-                            && !SieveScript.compile(newSource).readsBody())) {
+            if (commands.equals(REPORT) || (3 * difference.leafCount > 2 * newTree.getLeafCount() && !readsBody)) {
                 return null;
             }
-            return SieveScript.compile(oldTree.getRequireCommands() + newTree.getRequireCommands() + commands);
+            return SieveScript.compile(oldTree.getRequireCommands() + newTree.getRequireCommands() + commands, memory);
         } catch (SieveSyntaxException _) {
             // The detector holds tests of both scripts, so it can exceed a limit that each of them meets.
             return null;

@@ -42,8 +42,7 @@ public final class SieveScript {
     /** Applies only to a new script, because a stored one must always compile. */
     public static final int MAX_COMPILED_BYTES = 64 << 20;
 
-    /** The tokens, commands and tests of a script, without their keys. */
-    static final int MEMORY_PER_SOURCE_CHARACTER = 64;
+    private static final int MEMORY_PER_SOURCE_CHARACTER = 64;
 
     private final List<Command> commands;
     private final ScanPlan plan;
@@ -72,7 +71,23 @@ public final class SieveScript {
 
     /** Compiles a script that has been accepted before, or reports its first error, unsupported feature or exceeded limit. */
     public static SieveScript compile(String source) throws SieveSyntaxException {
-        return compile(openReader(source, Dialect.SITE_FILTER), new ScanPlan.Builder(_ -> {}));
+        return compile(source, _ -> {});
+    }
+
+    /** Like {@link #compile(String)}, with {@code memory} as in {@link #compileNew}. */
+    public static SieveScript compile(String source, LongConsumer memory) throws SieveSyntaxException {
+        return compile(openReader(source, Dialect.SITE_FILTER), startPlan(source, memory));
+    }
+
+    /** Returns an upper bound of the heap for {@code source} with its tokens, commands and tests, but without their keys. */
+    public static long estimateSyntaxBytes(String source) {
+        return (long) source.length() * MEMORY_PER_SOURCE_CHARACTER;
+    }
+
+    static ScanPlan.Builder startPlan(String source, LongConsumer memory) {
+        ScanPlan.Builder plan = new ScanPlan.Builder(memory);
+        plan.addMemory(estimateSyntaxBytes(source));
+        return plan;
     }
 
     /**
@@ -107,7 +122,7 @@ public final class SieveScript {
         });
         plan.markNewScript();
         try {
-            plan.addMemory((long) source.length() * MEMORY_PER_SOURCE_CHARACTER);
+            plan.addMemory(estimateSyntaxBytes(source));
             return compiler.compile(reader, plan);
         } catch (IllegalArgumentException e) {
             throw reader.peek().createError(String.valueOf(e.getMessage()));
@@ -120,8 +135,8 @@ public final class SieveScript {
     }
 
     /** Compiles one test, which needs no {@code require}, to a script that discards an email unless the test holds. */
-    public static SieveScript compileTest(String source) throws SieveSyntaxException {
-        return compileTest(openReader(source, Dialect.SITE_FILTER), new ScanPlan.Builder(_ -> {}));
+    public static SieveScript compileTest(String source, LongConsumer memory) throws SieveSyntaxException {
+        return compileTest(openReader(source, Dialect.SITE_FILTER), startPlan(source, memory));
     }
 
     private static SieveScript compileTest(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {

@@ -53,9 +53,7 @@ public final class UserScript {
 
     /** Compiles a script that has been accepted before. */
     public static UserScript compile(String source) throws SieveSyntaxException {
-        ScanPlan.Builder builder = new ScanPlan.Builder(_ -> {});
-        builder.addMemory((long) source.length() * SieveScript.MEMORY_PER_SOURCE_CHARACTER);
-        return new UserScript(SieveScript.openReader(source, Dialect.USER), builder);
+        return new UserScript(SieveScript.openReader(source, Dialect.USER), SieveScript.startPlan(source, _ -> {}));
     }
 
     /**

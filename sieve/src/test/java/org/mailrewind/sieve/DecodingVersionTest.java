@@ -103,7 +103,11 @@ class DecodingVersionTest {
 
     private static boolean holds(String test, String sender, String email, DecodingVersion version)
             throws SieveSyntaxException {
-        return !evaluate(SieveScript.compileTest(test.replace('\'', '"')).withVersion(version), sender, email)
+        return !evaluate(
+                        SieveScript.compileTest(test.replace('\'', '"'), _ -> {})
+                                .withVersion(version),
+                        sender,
+                        email)
                 .isEmpty();
     }
 

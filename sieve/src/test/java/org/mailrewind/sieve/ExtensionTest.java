@@ -148,7 +148,8 @@ class ExtensionTest {
 
     @Test
     void singleTestCannotUseDuplicate() {
-        assertThatThrownBy(() -> SieveScript.compileTest("not duplicate")).hasMessageContaining("only a filter");
+        assertThatThrownBy(() -> SieveScript.compileTest("not duplicate", _ -> {}))
+                .hasMessageContaining("only a filter");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,8 +33,8 @@ class ScriptDifferenceTest {
             if header :is "a" "\\"\\\\" { stop; }    | if header :is "a" "1" { stop; }                           | a ab
             """)
     void reportsOnlyEmailsThatReachAnEdit(String oldRules, String newRules, String expectedReports) {
-        SieveScript detector = Objects.requireNonNull(
-                ScriptDifference.compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules));
+        SieveScript detector =
+                Objects.requireNonNull(compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules));
 
         List<String> reports = new ArrayList<>();
         for (String fieldNames : List.of("c", "a", "b", "ab")) {
@@ -55,7 +56,7 @@ class ScriptDifferenceTest {
             if exists "a" { stop; }         | if exists "a" { stop; } else { discard; }
             """)
     void hasNoDetectorUnlessHeadersDecide(String oldRules, String newRules) {
-        assertThat(ScriptDifference.compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules))
+        assertThat(compileDetector(COMMON_RULES + oldRules, COMMON_RULES + newRules))
                 .isNull();
     }
 
@@ -77,7 +78,7 @@ class ScriptDifferenceTest {
             String newSource = ScriptGenerator.joinRules(rules);
             SieveScript oldScript = SieveScript.compile(oldSource);
             SieveScript newScript = SieveScript.compile(newSource);
-            SieveScript detector = ScriptDifference.compileDetector(oldSource, newSource);
+            SieveScript detector = compileDetector(oldSource, newSource);
             for (int index = 0; detector != null && index < 20; index++) {
                 byte[] email = new EmailGenerator(random).generateEmail();
                 boolean isChanged = !evaluate(oldScript, email).equals(evaluate(newScript, email));
@@ -106,7 +107,7 @@ class ScriptDifferenceTest {
             String oldSource = ScriptGenerator.joinRules(rules);
             editRules(rules, scripts.generateRule(), random);
             String newSource = ScriptGenerator.joinRules(rules);
-            HeaderTests tests = HeaderTests.compile(oldSource);
+            HeaderTests tests = HeaderTests.compile(oldSource, _ -> {});
             ScriptSpecializer specializer = ScriptSpecializer.create(oldSource, newSource);
             SieveScript newScript = SieveScript.compile(newSource);
             for (int index = 0; tests != null && specializer != null && index < 5; index++) {
@@ -126,7 +127,7 @@ class ScriptDifferenceTest {
         String oldSource = "if anyof (exists \"a\", exists [\"b\", \"c\"]) { stop; }";
         String newSource =
                 "if allof (exists \"a\", exists \"d\") { discard; } elsif not exists [\"b\", \"c\"] { stop; } else { discard; }";
-        BitSet results = Objects.requireNonNull(HeaderTests.compile(oldSource))
+        BitSet results = Objects.requireNonNull(HeaderTests.compile(oldSource, _ -> {}))
                 .computeResults(createInput("a: 1\r\n".getBytes(UTF_8)));
 
         String residual = Objects.requireNonNull(ScriptSpecializer.create(oldSource, newSource))
@@ -143,7 +144,7 @@ class ScriptDifferenceTest {
 
         assertThat(script.findHeaderNames()).contains("x-spamd-result", "x-spam-level");
         assertThat(script.readsEnvelope()).isFalse();
-        assertThat(HeaderTests.compile(source)).isNotNull();
+        assertThat(HeaderTests.compile(source, _ -> {})).isNotNull();
     }
 
     private static void editRules(List<String> rules, String newRule, Random random) {
@@ -169,5 +170,17 @@ class ScriptDifferenceTest {
     private static SieveInput createInput(byte[] bytes) {
         ByteBuffer email = ByteBuffer.wrap(bytes);
         return new SieveInput("ann@example.com", "bob+news@example.org", bytes.length, email, () -> email, _ -> true);
+    }
+
+    private static @Nullable SieveScript compileDetector(String oldSource, String newSource) {
+        return ScriptDifference.compileDetector(oldSource, newSource, readsBody(newSource), _ -> {});
+    }
+
+    private static boolean readsBody(String source) {
+        try {
+            return SieveScript.compile(source).readsBody();
+        } catch (SieveSyntaxException _) {
+            return false;
+        }
     }
 }

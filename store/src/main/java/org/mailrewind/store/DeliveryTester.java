@@ -1,28 +1,28 @@
 package org.mailrewind.store;
 
-import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.HeaderTests;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.store.segment.TestResults;
 
 /** Runs the header tests of each delivery's recorded filter version, for a replay segment. One thread uses an instance. */
-final class DeliveryTester {
-    /** Further versions within one segment get no results, because each compiled script can be large. */
+final class DeliveryTester implements AutoCloseable {
+    /** Further versions within one segment get no results, because each may have to be compiled again. */
     private static final int MAX_VERSION_COUNT = 8;
 
-    private record CompiledTests(String source, @Nullable HeaderTests tests) {}
-
-    /** A node's replicas nearly always need the active filter, every few seconds. */
-    private static volatile SoftReference<@Nullable CompiledTests> lastCompiled = new SoftReference<>(null);
+    private record Key(String source) {}
 
     private final ShardReader shard;
-    private final Map<Long, CompiledTests> testsByVersion = new HashMap<>();
+    private final Map<Long, FilterCache.Handle<Optional<HeaderTests>>> testsByVersion = new HashMap<>();
+    private long leasedVersion;
+    private FilterCache.@Nullable Lease<Optional<HeaderTests>> lease;
 
     DeliveryTester(ShardReader shard) {
         this.shard = shard;
@@ -34,8 +34,14 @@ final class DeliveryTester {
         if (testsByVersion.size() == MAX_VERSION_COUNT && !testsByVersion.containsKey(version)) {
             return null;
         }
-        HeaderTests tests =
-                testsByVersion.computeIfAbsent(version, this::compileTests).tests();
+        if (lease == null || leasedVersion != version) {
+            close();
+            lease = testsByVersion
+                    .computeIfAbsent(version, _ -> new FilterCache.Handle<>())
+                    .acquireProgram(() -> acquireTests(shard.getFilterSource(version)));
+            leasedVersion = version;
+        }
+        HeaderTests tests = lease.get().orElse(null);
         if (tests == null) {
             return null;
         }
@@ -52,13 +58,18 @@ final class DeliveryTester {
         return new TestResults(version, tests.computeResults(input));
     }
 
-    private CompiledTests compileTests(long version) {
-        String source = shard.getFilterSource(version);
-        CompiledTests compiled = lastCompiled.get();
-        if (compiled == null || !compiled.source().equals(source)) {
-            compiled = new CompiledTests(source, HeaderTests.compile(source));
-            lastCompiled = new SoftReference<>(compiled);
+    private static FilterCache.Lease<Optional<HeaderTests>> acquireTests(String source) {
+        return FilterCache.PROCESS.acquireProgram(new Key(source), FilterCache.Origin.OPERATOR, memory -> {
+            memory.accept((long) Character.BYTES * source.length());
+            return Optional.ofNullable(HeaderTests.compile(source, memory));
+        });
+    }
+
+    @Override
+    public void close() {
+        if (lease != null) {
+            lease.close();
+            lease = null;
         }
-        return compiled;
     }
 }

@@ -33,10 +33,10 @@ public final class SegmentBuilder {
     private final DeliveryTester tester;
     private final RecordOutline record = new RecordOutline();
 
-    private SegmentBuilder(ShardView view, ViewSegments segments) {
+    private SegmentBuilder(ShardView view, ViewSegments segments, DeliveryTester tester) {
         this.view = view;
         this.segments = segments;
-        tester = new DeliveryTester(view);
+        this.tester = tester;
     }
 
     /**
@@ -65,7 +65,9 @@ public final class SegmentBuilder {
                 maxSizeBytes);
         SegmentPlanner planner = segments.files.getPlanner();
         planner.deleteExcessSegments(bounds);
-        return planner.buildNextSegment(bounds, new SegmentBuilder(view, segments)::writeRange);
+        try (DeliveryTester tester = new DeliveryTester(view)) {
+            return planner.buildNextSegment(bounds, new SegmentBuilder(view, segments, tester)::writeRange);
+        }
     }
 
     /** Returns the keys in the order of {@link MailboxId}. */

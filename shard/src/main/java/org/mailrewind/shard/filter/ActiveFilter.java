@@ -1,6 +1,6 @@
 package org.mailrewind.shard.filter;
 
-import org.jspecify.annotations.Nullable;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;
 
 /** A shard's active filter. The first delivery compiles it, so the apply thread and the followers never do. */
@@ -8,7 +8,7 @@ public final class ActiveFilter {
     private final long version;
     private final String source;
     private final BodyTestCache bodyTests = new BodyTestCache();
-    private volatile @Nullable SieveScript script;
+    private final FilterCache.Handle<SieveScript> script = new FilterCache.Handle<>();
 
     public ActiveFilter(long version, String source) {
         this.version = version;
@@ -23,13 +23,8 @@ public final class ActiveFilter {
         return bodyTests;
     }
 
-    /** Two threads may both compile it, which is harmless. */
-    public SieveScript getScript() {
-        SieveScript compiled = script;
-        if (compiled == null) {
-            compiled = FilterEvaluator.compile(source);
-            script = compiled;
-        }
-        return compiled;
+    /** See {@link FilterEvaluator#acquireScript}. */
+    public FilterCache.Lease<SieveScript> acquireScript() {
+        return script.acquireProgram(() -> FilterEvaluator.acquireScript(source));
     }
 }

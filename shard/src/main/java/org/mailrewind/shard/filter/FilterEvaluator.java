@@ -1,12 +1,9 @@
 package org.mailrewind.shard.filter;
 
 import java.io.ByteArrayOutputStream;
-import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -29,6 +26,7 @@ import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
@@ -42,8 +40,7 @@ public final class FilterEvaluator {
 
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
 
-    /** The shards of a node share a compiled script. Its entry lasts while the script and its first source are in use. */
-    private static final Map<String, WeakReference<SieveScript>> SCRIPTS_BY_SOURCE = new WeakHashMap<>();
+    private record Key(String source) {}
 
     /** RFC 5228 2.10.6 keeps the email. */
     private static final Verdict RUNTIME_ERROR_VERDICT = Verdict.newBuilder()
@@ -52,20 +49,25 @@ public final class FilterEvaluator {
 
     private FilterEvaluator() {}
 
-    /** Compiles a script that the admin API has accepted, or throws {@link RefusedException} with INVALID_ARGUMENT. */
-    public static synchronized SieveScript compile(String source) {
-        WeakReference<SieveScript> reference = SCRIPTS_BY_SOURCE.get(source);
-        SieveScript script = reference == null ? null : reference.get();
-        if (script == null) {
+    /**
+     * Returns a script that the admin API has accepted, which the node's shards share. Throws {@link RefusedException} with
+     * INVALID_ARGUMENT, or as {@link FilterCache#acquireProgram} does.
+     */
+    public static FilterCache.Lease<SieveScript> acquireScript(String source) {
+        return FilterCache.PROCESS.acquireProgram(new Key(source), FilterCache.Origin.OPERATOR, memory -> {
             try {
-                script = SieveScript.compile(source);
+                return SieveScript.compile(source, memory);
             } catch (SieveSyntaxException e) {
                 throw createRefusal(e);
             }
-            SCRIPTS_BY_SOURCE.remove(source);
-            SCRIPTS_BY_SOURCE.put(source, new WeakReference<>(script));
+        });
+    }
+
+    /** Like {@link #acquireScript}, without a lease. The caller must drop the result at once, unless it is known to be small. */
+    public static SieveScript compile(String source) {
+        try (FilterCache.Lease<SieveScript> script = acquireScript(source)) {
+            return script.get();
         }
-        return script;
     }
 
     /** Like {@link #compile}, for a script that only one request uses, and whose size {@code memory} covers. */

@@ -1,19 +1,21 @@
 package org.mailrewind.shard.filter;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.ScriptResult;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveSyntaxException;
@@ -21,40 +23,45 @@ import org.mailrewind.sieve.UserScript;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.StoredMailbox;
 
-/** A user's active script with the scripts that it includes, all compiled. Immutable. */
-public final class UserProgram {
-    /** The share of the heap that holds compiled scripts, for all shards of the process. */
-    private static final long CACHE_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 32;
+/** A user's active script with the scripts that it includes, compiled and leased from the {@link FilterCache} until {@link #close}. */
+public final class UserProgram implements AutoCloseable {
+    private record Key(String source) {}
 
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private final FeatureLevel level;
 
     /** An empty value stands for a source that does not compile. */
-    private static final LoadingCache<String, Optional<UserScript>> SCRIPTS_BY_SOURCE = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_CAPACITY_BYTES)
-            .weigher(UserProgram::estimateSizeBytes)
-            .build(UserProgram::compileScript);
+    private final List<FilterCache.Lease<Optional<UserScript>>> leases = new ArrayList<>(1);
 
     private final @Nullable UserScript mainScript;
     private final Map<String, UserScript> includedScripts = new HashMap<>(0);
 
     /** @param scripts resolves {@code include} */
-    private UserProgram(String source, ScriptSet scripts, ScriptTable table) {
-        mainScript = findCompiled(source);
-        if (mainScript != null) {
-            addIncludedScripts(mainScript, scripts, table);
+    private UserProgram(String source, ScriptSet scripts, ScriptTable table, FeatureLevel level) {
+        this.level = level;
+        try {
+            mainScript = findCompiled(source);
+            if (mainScript != null) {
+                addIncludedScripts(mainScript, scripts, table);
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
         }
     }
 
-    /** Returns the program of {@code source}, which can include {@code scripts}. */
-    public static UserProgram loadSource(String source, ScriptSet scripts, ScriptTable table) {
-        return new UserProgram(source, scripts, table);
+    /**
+     * Returns the program of {@code source}, which can include {@code scripts}. Throws as {@link FilterCache#acquireProgram} does.
+     *
+     * @param level the shard's level at the delivery, which selects the limits and the semantics of the run
+     */
+    public static UserProgram loadSource(String source, ScriptSet scripts, ScriptTable table, FeatureLevel level) {
+        return new UserProgram(source, scripts, table, level);
     }
 
-    /** Returns null if none of {@code scripts} is active. */
-    public static @Nullable UserProgram loadActive(ScriptSet scripts, ScriptTable table) {
+    /** Like {@link #loadSource}. Returns null if none of {@code scripts} is active. */
+    public static @Nullable UserProgram loadActive(ScriptSet scripts, ScriptTable table, FeatureLevel level) {
         ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
-        return active == null ? null : new UserProgram(table.readSource(active.getVersion()), scripts, table);
+        return active == null ? null : new UserProgram(table.readSource(active.getVersion()), scripts, table, level);
     }
 
     /** Returns the program of the live timeline, or null if there is none. */
@@ -63,7 +70,11 @@ public final class UserProgram {
             return null;
         }
         ScriptTable table = new ScriptTable(mailbox);
-        return loadActive(table.readCurrentSet(), table);
+        return loadActive(table.readCurrentSet(), table, mailbox.getShard().getFeatureLevel());
+    }
+
+    public FeatureLevel getLevel() {
+        return level;
     }
 
     public boolean readsBody() {
@@ -93,6 +104,11 @@ public final class UserProgram {
         }
     }
 
+    @Override
+    public void close() {
+        leases.forEach(FilterCache.Lease::close);
+    }
+
     private boolean hasScript(Predicate<UserScript> predicate) {
         return mainScript != null
                 && (predicate.test(mainScript)
@@ -110,21 +126,17 @@ public final class UserProgram {
         }
     }
 
-    private static @Nullable UserScript findCompiled(String source) {
-        return SCRIPTS_BY_SOURCE.get(source).orElse(null);
+    private @Nullable UserScript findCompiled(String source) {
+        leases.add(FilterCache.PROCESS.acquireProgram(
+                new Key(source), FilterCache.Origin.USER, memory -> compileScript(source, memory)));
+        return leases.getLast().get().orElse(null);
     }
 
-    private static Optional<UserScript> compileScript(String source) {
-        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(UserProgram.class)) {
-            return Optional.of(UserScript.compileNew(source, true, new MemoryMeter(memory)));
-        } catch (SieveSyntaxException | MemoryMeter.LimitExceededException _) {
+    private static Optional<UserScript> compileScript(String source, LongConsumer memory) {
+        try {
+            return Optional.of(UserScript.compileNew(source, true, memory));
+        } catch (SieveSyntaxException _) {
             return Optional.empty();
         }
-    }
-
-    private static int estimateSizeBytes(String source, Optional<UserScript> script) {
-        return Math.toIntExact(ENTRY_OVERHEAD_BYTES
-                + (long) Character.BYTES * source.length()
-                + script.map(UserScript::getSizeBytes).orElse(0L));
     }
 }

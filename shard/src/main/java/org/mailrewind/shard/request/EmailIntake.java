@@ -38,6 +38,7 @@ import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.Proposer;
 import org.mailrewind.shard.replica.RequestDeadline;
 import org.mailrewind.sieve.BodyTestResults;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
@@ -126,10 +127,7 @@ final class EmailIntake {
         // The first use of a filter compiles it, which must not happen on the caller's thread.
         return resources
                 .requestPool
-                .submit(
-                        id,
-                        deadline,
-                        () -> request.hasDeliver() && (filter.getScript().readsBody() || hasUserBodyTest(id)))
+                .submit(id, deadline, () -> request.hasDeliver() && hasBodyTest(id, filter))
                 .thenCompose(readsBody -> readsBody
                         ? FilterEvaluator.reserveMemory(id, content.getSizeBytes(), deadline.getRemainingTime())
                                 .thenCompose(memory -> resources
@@ -139,11 +137,11 @@ final class EmailIntake {
                         : CompletableFuture.completedFuture(task.get()));
     }
 
-    private boolean hasUserBodyTest(MailboxId id) {
-        return replica.read(view -> {
-            UserProgram program = UserProgram.loadCurrent(view.findMailbox(id));
-            return program != null && program.readsBody();
-        });
+    private boolean hasBodyTest(MailboxId id, ActiveFilter filter) {
+        try (FilterCache.Lease<SieveScript> script = filter.acquireScript();
+                UserProgram program = replica.read(view -> UserProgram.loadCurrent(view.findMailbox(id)))) {
+            return script.get().readsBody() || (program != null && program.readsBody());
+        }
     }
 
     private Command createCommand(
@@ -179,48 +177,52 @@ final class EmailIntake {
         IncomingEmail email = new IncomingEmail(content, () -> mailbox.get().getEmails());
         command.setEmail(email.summarize());
         if (command.getRequest().hasDeliver()) {
-            if (email.hasFieldBeyond(SieveScript.MAX_HEADER_BYTES, filter.getScript()::mayReadField)) {
-                throw new RefusedException(
-                        FailureCode.FAILURE_CODE_LIMIT_EXCEEDED,
-                        "the filter would not see the header fields beyond " + SieveScript.MAX_HEADER_BYTES + " bytes");
-            }
-            DeliverEmail deliver = command.getRequest().getDeliver();
-            DuplicateTests duplicates =
-                    new DuplicateTests(hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
-            Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
-            Predicate<String> folderExists = name -> existenceByFolder.computeIfAbsent(
-                    FolderNames.normalize(name),
-                    folder -> mailbox.get().getFolders().find(folder) != null);
-            // A replay derives a recorded verdict's version from the feature level at its position.
-            DecodingVersion version = replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
-                    ? DecodingVersion.RELEASE_0_4
-                    : DecodingVersion.RELEASE_0_3;
-            Function<@Nullable BodyTestResults, Verdict> runFilter = bodyTests -> FilterEvaluator.evaluateReserved(
-                    filter.getScript().withVersion(version),
-                    deliver.getEnvelope(),
-                    IncomingEmail.getSizeBytes(content),
-                    ByteBuffer.wrap(email.getHeader()),
-                    email.openSource(),
-                    folderExists,
-                    duplicates,
-                    bodyTests,
-                    memory);
-            command.setFilterVersion(filter.getVersion())
-                    .setVerdict(
-                            filter.getScript().readsBody()
-                                    ? filter.getBodyTests().runFilter(deliver, runFilter)
-                                    : runFilter.apply(null))
-                    .addAllTrackedIdHashes(duplicates.getTrackedHashes());
-            resources.verdicts.recordVerdict(command.getVerdict());
-            UserFilterIntake.runScript(command, mailbox.get(), email, folderExists, duplicates.getTimeMs(), memory);
-            if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
-                command.addAllDuplicateTests(duplicates.getTests());
-                existenceByFolder.forEach((folder, exists) -> {
-                    // A sender can choose a name of any length, and a longer one never exists.
-                    if (folder.length() <= FolderNames.MAX_LENGTH_BYTES) {
-                        command.addFolderTestsBuilder().setName(folder).setExists(exists);
-                    }
-                });
+            try (FilterCache.Lease<SieveScript> lease = filter.acquireScript()) {
+                SieveScript script = lease.get();
+                if (email.hasFieldBeyond(SieveScript.MAX_HEADER_BYTES, script::mayReadField)) {
+                    throw new RefusedException(
+                            FailureCode.FAILURE_CODE_LIMIT_EXCEEDED,
+                            "the filter would not see the header fields beyond " + SieveScript.MAX_HEADER_BYTES
+                                    + " bytes");
+                }
+                DeliverEmail deliver = command.getRequest().getDeliver();
+                DuplicateTests duplicates = new DuplicateTests(
+                        hash -> new TrackedIdTable(mailbox.get()).findTimeMs(hash), replica.getTimeMs());
+                Map<String, Boolean> existenceByFolder = new LinkedHashMap<>();
+                Predicate<String> folderExists = name -> existenceByFolder.computeIfAbsent(
+                        FolderNames.normalize(name),
+                        folder -> mailbox.get().getFolders().find(folder) != null);
+                // A replay derives a recorded verdict's version from the feature level at its position.
+                DecodingVersion version = replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+                        ? DecodingVersion.RELEASE_0_4
+                        : DecodingVersion.RELEASE_0_3;
+                Function<@Nullable BodyTestResults, Verdict> runFilter = bodyTests -> FilterEvaluator.evaluateReserved(
+                        script.withVersion(version),
+                        deliver.getEnvelope(),
+                        IncomingEmail.getSizeBytes(content),
+                        ByteBuffer.wrap(email.getHeader()),
+                        email.openSource(),
+                        folderExists,
+                        duplicates,
+                        bodyTests,
+                        memory);
+                command.setFilterVersion(filter.getVersion())
+                        .setVerdict(
+                                script.readsBody()
+                                        ? filter.getBodyTests().runFilter(deliver, runFilter)
+                                        : runFilter.apply(null))
+                        .addAllTrackedIdHashes(duplicates.getTrackedHashes());
+                resources.verdicts.recordVerdict(command.getVerdict());
+                UserFilterIntake.runScript(command, mailbox.get(), email, folderExists, duplicates.getTimeMs(), memory);
+                if (replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+                    command.addAllDuplicateTests(duplicates.getTests());
+                    existenceByFolder.forEach((folder, exists) -> {
+                        // A sender can choose a name of any length, and a longer one never exists.
+                        if (folder.length() <= FolderNames.MAX_LENGTH_BYTES) {
+                            command.addFolderTestsBuilder().setName(folder).setExists(exists);
+                        }
+                    });
+                }
             }
         }
         PackedBodies.packBody(command, email, replica.getFeatureLevel());

@@ -31,11 +31,23 @@ final class UserFilterIntake {
             long timeMs,
             MemoryBudget.Reservation memory) {
         command.setScriptPosition(new ScriptTable(mailbox).getCurrentPosition());
-        Verdict siteVerdict = command.getVerdict();
-        UserProgram program = FilterChain.reachesUser(siteVerdict) ? UserProgram.loadCurrent(mailbox) : null;
-        if (program == null) {
-            return;
+        try (UserProgram program =
+                FilterChain.reachesUser(command.getVerdict()) ? UserProgram.loadCurrent(mailbox) : null) {
+            if (program != null) {
+                runProgram(program, command, mailbox, email, folderExists, timeMs, memory);
+            }
         }
+    }
+
+    private static void runProgram(
+            UserProgram program,
+            MailboxCommand.Builder command,
+            StoredMailbox mailbox,
+            IncomingEmail email,
+            Predicate<String> folderExists,
+            long timeMs,
+            MemoryBudget.Reservation memory) {
+        Verdict siteVerdict = command.getVerdict();
         DeliverEmail deliver = command.getRequest().getDeliver();
         DuplicateTests duplicates = new DuplicateTests(new TrackedIdTable(mailbox)::findTimeMs, timeMs);
         FilterChain.Result result = FilterChain.evaluateDelivery(

@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.rescan;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,25 +19,36 @@ import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.ShardView;
 
 /** Runs every site filter that may decide an email, because only the replay knows which one does. Thread-safe. */
 final class CandidateFilters {
+    /** Bounds the memory for the sources of recorded versions. */
+    private static final int MAX_VERSION_COUNT = 8;
+
     /** Every script that can drop or forward an email matches, because a command's name has no escapes. */
     private static final Predicate<String> MAY_DISCARD =
             Pattern.compile("discard|reject|redirect", Pattern.CASE_INSENSITIVE).asPredicate();
 
-    private record Filter(SieveScript script, boolean mayDiscard) {
+    private record Filter(String source, FilterCache.Handle<SieveScript> handle, boolean mayDiscard) {
         Filter(String source) {
-            this(FilterEvaluator.compile(source), MAY_DISCARD.test(source));
+            this(source, new FilterCache.Handle<>(), MAY_DISCARD.test(source));
+        }
+
+        FilterCache.Lease<SieveScript> acquireScript() {
+            return handle.acquireProgram(() -> FilterEvaluator.acquireScript(source));
         }
     }
 
     private final List<Filter> repairFilters;
     private final boolean mayUserFilterDiscard;
-    private final Map<Long, Filter> filtersByVersion = new ConcurrentHashMap<>();
+    private final Cache<Long, Filter> filtersByVersion = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_VERSION_COUNT)
+            .build();
     private final Map<MailboxId, Boolean> mayDiscardByMailbox = new ConcurrentHashMap<>();
 
     CandidateFilters(ShardView view, ResolvedRepair openRepair) {
@@ -59,13 +72,19 @@ final class CandidateFilters {
             }
             for (Filter filter : listFilters(view, member)) {
                 if (filter.mayDiscard()
-                        && (filter.script().readsMailbox()
+                        && (readsMailbox(filter)
                                 || runFilter(view, filter, member, answer).getTargetsCount() == 0)) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private static boolean readsMailbox(Filter filter) {
+        try (FilterCache.Lease<SieveScript> script = filter.acquireScript()) {
+            return script.get().readsMailbox();
+        }
     }
 
     private boolean hasDiscardingScript(ShardView view, PendingEmail.Member member) {
@@ -83,22 +102,24 @@ final class CandidateFilters {
 
     private List<Filter> listFilters(ShardView view, PendingEmail.Member member) {
         List<Filter> filters = new ArrayList<>(repairFilters);
-        filters.add(filtersByVersion.computeIfAbsent(
+        filters.add(filtersByVersion.get(
                 member.deliver().getFilterVersion(), version -> new Filter(view.getFilterSource(version))));
         return filters;
     }
 
     private static Verdict runFilter(ShardView view, Filter filter, PendingEmail.Member member, ScanAnswer answer) {
         ByteBuffer header = ByteBuffer.wrap(member.getMailbox(view).getEmails().readHeader(member.emailId()));
-        return FilterEvaluator.evaluateEdited(
-                filter.script(),
-                member.deliver().getEnvelope(),
-                member.deliver().getSizeBytes(),
-                member.deliver().hasRepeatHeader() ? RepeatHeaders.decodeHeader(member.deliver(), header) : header,
-                fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
-                () -> member.readContent(view).asReadOnlyByteBuffer(),
-                _ -> true,
-                DuplicateTracker.EMPTY,
-                Verdict::getDefaultInstance);
+        try (FilterCache.Lease<SieveScript> script = filter.acquireScript()) {
+            return FilterEvaluator.evaluateEdited(
+                    script.get(),
+                    member.deliver().getEnvelope(),
+                    member.deliver().getSizeBytes(),
+                    member.deliver().hasRepeatHeader() ? RepeatHeaders.decodeHeader(member.deliver(), header) : header,
+                    fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
+                    () -> member.readContent(view).asReadOnlyByteBuffer(),
+                    _ -> true,
+                    DuplicateTracker.EMPTY,
+                    Verdict::getDefaultInstance);
+        }
     }
 }

@@ -12,9 +12,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.RescanProgress;
 import org.mailrewind.mime.EmailSource;
@@ -33,6 +33,7 @@ import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.sieve.DuplicateTracker;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.store.ReplayReader;
@@ -53,8 +54,10 @@ final class Selection {
     /** The history record of a selected delivery. */
     record Delivery(long mailboxId, long position) {}
 
+    private record ConditionKey(String source) {}
+
     private final UndoState state;
-    private final @Nullable SieveScript condition;
+    private final ConditionKey condition;
     private final int maxDeliveryCount;
     private final long startHash;
     private final PositionRange range;
@@ -69,14 +72,13 @@ final class Selection {
         this.state = state;
         this.startHash = startHash;
         this.maxDeliveryCount = maxDeliveryCount;
-        String source = state.getRepair().getRepair().getRescan().getCondition();
-        condition = source.isEmpty() ? null : compileCondition(source);
+        condition = new ConditionKey(state.getRepair().getRepair().getRescan().getCondition());
         range = ShardPlan.getRescanRange(state.getRepair());
     }
 
-    private static SieveScript compileCondition(String source) {
+    private SieveScript compileCondition(LongConsumer memory) {
         try {
-            return SieveScript.compileTest(source);
+            return SieveScript.compileTest(condition.source(), memory);
         } catch (SieveSyntaxException e) {
             throw new IllegalArgumentException("the rescan's condition is invalid: " + e.getMessage(), e);
         }
@@ -166,19 +168,22 @@ final class Selection {
     }
 
     private boolean isSelected(StoredMailbox mailbox, DeliveryOutline delivery, ByteBuffer header, EmailSource email) {
-        if (condition == null) {
+        if (condition.source().isEmpty()) {
             return true;
         }
         Predicate<String> folderExists = name -> mailbox.getFolders().find(name) != null;
-        Verdict verdict = FilterEvaluator.evaluate(
-                condition,
-                delivery.parseEnvelope(),
-                delivery.getSizeBytes(),
-                header,
-                email,
-                folderExists,
-                DuplicateTracker.EMPTY);
-        return verdict.getTargetsCount() > 0;
+        try (FilterCache.Lease<SieveScript> script =
+                FilterCache.PROCESS.acquireProgram(condition, FilterCache.Origin.OPERATOR, this::compileCondition)) {
+            Verdict verdict = FilterEvaluator.evaluate(
+                    script.get(),
+                    delivery.parseEnvelope(),
+                    delivery.getSizeBytes(),
+                    header,
+                    email,
+                    folderExists,
+                    DuplicateTracker.EMPTY);
+            return verdict.getTargetsCount() > 0;
+        }
     }
 
     private void addDelivery(MailboxId mailboxId, DeliveryOutline delivery, byte[] header) {

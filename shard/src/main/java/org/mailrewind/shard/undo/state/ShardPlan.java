@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.state;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -16,21 +17,24 @@ import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
-import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.RecordedFilters;
 import org.mailrewind.shard.filter.ReplayFilter;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredMailbox;
 
-/** Everything that a step's replays have in common: the repairs and their compiled filters. Thread-safe. */
+/** Everything that a step's replays have in common: the repairs and the handles of their filters. Thread-safe. */
 public final class ShardPlan {
+    /** The plans of a node's shards and open undos share each repair's sources. */
+    private static final Interner<org.mailrewind.client.proto.Repair> REPAIRS = Interner.newWeakInterner();
+
     private final ReplayPlan replayPlan;
-    private final Map<Long, SieveScript> filtersByVersion = new ConcurrentHashMap<>();
-    private final Map<Long, Boolean> readsMailboxByVersion = new ConcurrentHashMap<>();
+    private final RecordedFilters recordedFilters = new RecordedFilters();
     private final Long2ObjectMap<ResolvedRepair> repairsByUndo = new Long2ObjectOpenHashMap<>();
-    private final Map<Long, ReplayFilter> filtersByUndo = new ConcurrentHashMap<>();
+    private final Map<Long, ReplayFilter.Handle> filtersByUndo = new ConcurrentHashMap<>();
 
     private final boolean usesShortcuts;
     private final boolean hasUserFilter;
@@ -38,7 +42,6 @@ public final class ShardPlan {
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
     private final long lastPositionBelowLevel4;
-    private final Map<Long, Boolean> readsSpamScoreByVersion = new ConcurrentHashMap<>();
 
     private ShardPlan(
             ShardReader reader,
@@ -51,12 +54,18 @@ public final class ShardPlan {
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
         lastPositionBelowLevel4 = reader.getLastPositionBelowLevel4();
-        committed.forEach(repair -> repairsByUndo.put(repair.getUndo(), repair));
-        repairsByUndo.put(open.getUndo(), open);
+        committed.forEach(this::addRepair);
+        addRepair(open);
         hasUserFilter = repairsByUndo.values().stream()
                 .anyMatch(repair -> repair.getRepair().hasUserFilterSource());
         replayPlan =
                 new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), isVerification);
+    }
+
+    private void addRepair(ResolvedRepair repair) {
+        repairsByUndo.put(
+                repair.getUndo(),
+                repair.toBuilder().setRepair(REPAIRS.intern(repair.getRepair())).build());
     }
 
     public static ShardPlan create(ShardReader reader, UndoState state) {
@@ -152,9 +161,12 @@ public final class ShardPlan {
 
     /** Returns whether the open repair's filter has a body test that a text index can answer. */
     public boolean usesTextIndex() {
-        return usesShortcuts
-                && getDecodingVersion(getUndo()) == DecodingVersion.LATEST
-                && getFilter(getUndo()).getProgram().script().hasTextQuery();
+        if (!usesShortcuts || getDecodingVersion(getUndo()) != DecodingVersion.LATEST) {
+            return false;
+        }
+        try (ReplayFilter filter = acquireFilter(getUndo())) {
+            return filter.getProgram().script().hasTextQuery();
+        }
     }
 
     /** Returns whether the repair of {@code undo} would get the delivery's recorded verdict from its recorded filter version. */
@@ -169,9 +181,7 @@ public final class ShardPlan {
     }
 
     private boolean mayReadSpamScore(ShardReader reader, long version) {
-        return readsSpamScoreByVersion.computeIfAbsent(
-                version,
-                _ -> FilterEvaluator.compile(reader.getFilterSource(version)).mayReadSpamScore());
+        return recordedFilters.getProperties(reader, version).mayReadSpamScore();
     }
 
     /** Returns whether a filter that was activated after the undo's repair was set decided the delivery. */
@@ -179,29 +189,21 @@ public final class ShardPlan {
         return delivery.getFilterVersion() > getRepair(undo).getLastFilterVersion();
     }
 
-    public ReplayFilter getFilter(long undo) {
-        ReplayFilter filter = filtersByUndo.get(undo);
-        return filter != null
-                ? filter
-                : filtersByUndo.computeIfAbsent(
-                        undo, _ -> new ReplayFilter(getRepair(undo).getRepair().getFilterSource()));
+    ReplayFilter acquireFilter(long undo) {
+        return filtersByUndo
+                .computeIfAbsent(
+                        undo,
+                        _ -> new ReplayFilter.Handle(getRepair(undo).getRepair().getFilterSource()))
+                .acquireFilter();
     }
 
-    /** Returns a filter version that the shard has activated. */
-    public SieveScript getRecordedFilter(ShardReader reader, long version) {
-        return filtersByVersion.computeIfAbsent(version, _ -> FilterEvaluator.compile(reader.getFilterSource(version)));
+    FilterCache.Lease<SieveScript> acquireRecordedFilter(ShardReader reader, long version) {
+        return recordedFilters.acquireScript(reader, version);
     }
 
     /** Returns whether a filter version that the shard has activated has a {@code mailboxexists} or {@code duplicate} test. */
     public boolean readsMailbox(ShardReader reader, long version) {
-        Boolean readsMailbox = readsMailboxByVersion.get(version);
-        // Only a script that a replay runs stays compiled.
-        return readsMailbox != null
-                ? readsMailbox
-                : readsMailboxByVersion.computeIfAbsent(
-                        version,
-                        _ -> FilterEvaluator.compile(reader.getFilterSource(version))
-                                .readsMailbox());
+        return recordedFilters.getProperties(reader, version).readsMailbox();
     }
 
     /** Returns whether the logged totals may have the fields that releases before 0.3.0 do not know. */

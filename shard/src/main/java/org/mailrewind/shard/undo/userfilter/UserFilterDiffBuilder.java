@@ -13,6 +13,7 @@ import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.OutboxEntry;
@@ -102,11 +103,13 @@ public final class UserFilterDiffBuilder {
                 .removeIf(key ->
                         oldActions.containsKey(key) || key.action().getKind() != OutgoingKind.OUTGOING_KIND_FORWARD);
         if (!newActions.isEmpty()) {
-            UserProgram present = installedSource == null
-                    ? UserProgram.loadActive(planned, table)
-                    : UserProgram.loadSource(installedSource, planned, table);
-            if (present != null) {
-                newActions.forEach((key, position) -> addLateForward(key, position, present));
+            FeatureLevel level = mailbox.getShard().getFeatureLevel();
+            try (UserProgram present = installedSource == null
+                    ? UserProgram.loadActive(planned, table, level)
+                    : UserProgram.loadSource(installedSource, planned, table, level)) {
+                if (present != null) {
+                    newActions.forEach((key, position) -> addLateForward(key, position, present));
+                }
             }
         }
         int changeCount = diff.getLateForwardsCount() + diff.getWithdrawalsCount();

@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.OutboxEntry;
@@ -57,6 +57,9 @@ public final class UserFilterReplay implements UserFilterPlan {
             List<OutgoingAction> planned,
             long rescanUndo) {}
 
+    /** @param undo the undo whose script replaces the active one, or zero */
+    private record ProgramKey(long undo, FeatureLevel level) {}
+
     final ScriptTimeline timeline = new ScriptTimeline();
 
     /** Holds each first delivery whose actions differ from the recorded ones, and each repeat with actions. */
@@ -73,8 +76,12 @@ public final class UserFilterReplay implements UserFilterPlan {
     private @Nullable Supplier<ReplayReader> reader;
     private @Nullable String address;
 
-    /** By the undo whose script replaces the active one, or zero. Emptied when the scripts change. */
-    private final Map<Long, Optional<UserProgram>> programsByUndo = new HashMap<>(0);
+    private long lastPositionBelowLevel5;
+
+    /** The last result of {@link #findProgram} and its inputs, until the scripts change. */
+    private @Nullable ProgramKey programKey;
+
+    private @Nullable UserProgram leasedProgram;
 
     public UserFilterReplay(ShardPlan plan, IdTracker ids) {
         this.plan = plan;
@@ -86,13 +93,14 @@ public final class UserFilterReplay implements UserFilterPlan {
         mailbox = currentMailbox;
         reader = currentReader;
         searchedBytes = 0;
+        lastPositionBelowLevel5 = currentMailbox.getShard().getLastPositionBelowLevel5();
     }
 
     public void endCatchUp() {
         mailbox = null;
         reader = null;
         address = null;
-        programsByUndo.clear();
+        releaseProgram();
     }
 
     /** Returns the size of the emails that this catch-up has given to a script with a body test. */
@@ -119,7 +127,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         } else {
             timeline.planChange(table, verb.getChangeScript(), outline.getPosition(), isCancelled);
         }
-        programsByUndo.clear();
+        releaseProgram();
     }
 
     @Override
@@ -198,16 +206,27 @@ public final class UserFilterReplay implements UserFilterPlan {
     }
 
     private @Nullable UserProgram findProgram(long userFilterUndo, long position) {
-        return programsByUndo
-                .computeIfAbsent(userFilterUndo, undo -> {
-                    ScriptTable table = new ScriptTable(getMailbox());
-                    ScriptSet scripts = timeline.getScripts(table, position);
-                    return Optional.ofNullable(
-                            undo == 0
-                                    ? UserProgram.loadActive(scripts, table)
-                                    : UserProgram.loadSource(plan.getUserFilterSource(undo), scripts, table));
-                })
-                .orElse(null);
+        ProgramKey key = new ProgramKey(
+                userFilterUndo,
+                position > lastPositionBelowLevel5 ? FeatureLevel.RELEASE_0_5 : FeatureLevel.RELEASE_0_4);
+        if (!key.equals(programKey)) {
+            releaseProgram();
+            ScriptTable table = new ScriptTable(getMailbox());
+            ScriptSet scripts = timeline.getScripts(table, position);
+            leasedProgram = userFilterUndo == 0
+                    ? UserProgram.loadActive(scripts, table, key.level())
+                    : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), scripts, table, key.level());
+            programKey = key;
+        }
+        return leasedProgram;
+    }
+
+    private void releaseProgram() {
+        if (leasedProgram != null) {
+            leasedProgram.close();
+        }
+        leasedProgram = null;
+        programKey = null;
     }
 
     private FilterChain.Result runProgram(

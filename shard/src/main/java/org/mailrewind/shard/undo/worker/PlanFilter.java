@@ -62,6 +62,7 @@ final class PlanFilter implements RepairFilter {
     }
 
     void endCatchUp() {
+        getEvaluator().close();
         evaluator = null;
         if (userFilter != null) {
             userFilter.endCatchUp();

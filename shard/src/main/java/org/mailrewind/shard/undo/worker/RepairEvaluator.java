@@ -29,6 +29,7 @@ import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.LeasedFilters;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -47,14 +48,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs repair filters on the email of a {@link ReplayReader}'s current record, and reads no more of it than they need. */
-final class RepairEvaluator {
+final class RepairEvaluator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RepairEvaluator.class);
     private static final FieldSet DESCRIBED_FIELDS = new FieldSet(List.of("date", "from", "subject"));
     private static final EmailSource NO_BODY = () -> {
         throw new IllegalStateException("a script without a body test has read a body");
     };
 
-    private record CompiledRepair(long undo, ReplayFilter filter, DecodingVersion version) {}
+    private record RepairVersion(long undo, DecodingVersion version) {}
 
     private final ShardPlan plan;
     private final StoredMailbox mailbox;
@@ -62,7 +63,8 @@ final class RepairEvaluator {
     private final RepairedIds repairedIds;
 
     private final LongFunction<String> readFilterSource;
-    private @Nullable CompiledRepair lastRepair;
+    private final LeasedFilters filters;
+    private @Nullable RepairVersion lastRepair;
     private long searchedBytes;
 
     RepairEvaluator(ShardPlan plan, LiveMailboxAdapter live, RepairedIds repairedIds) {
@@ -71,14 +73,20 @@ final class RepairEvaluator {
         this.mailbox = live.getMailbox();
         this.repairedIds = repairedIds;
         readFilterSource = mailbox.getShard()::getFilterSource;
+        filters = new LeasedFilters(plan, mailbox.getShard());
+    }
+
+    @Override
+    public void close() {
+        filters.close();
     }
 
     /** Returns the verdict of the filter of {@code undo}. */
     Verdict evaluateFilter(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
         if (lastRepair == null || lastRepair.undo() != undo) {
-            lastRepair = new CompiledRepair(undo, plan.getFilter(undo), plan.getDecodingVersion(undo));
+            lastRepair = new RepairVersion(undo, plan.getDecodingVersion(undo));
         }
-        ReplayFilter filter = lastRepair.filter();
+        ReplayFilter filter = filters.getFilter(undo);
         DecodingVersion version = lastRepair.version();
         TestResults results = version == HeaderTests.VERSION ? live.getReader().findTestResults() : null;
         Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
@@ -174,8 +182,8 @@ final class RepairEvaluator {
         }
         boolean usesRecordedFilter = filterUndo == 0 || plan.isSuperseded(filterUndo, delivery);
         SieveScript script = usesRecordedFilter
-                ? plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion())
-                : plan.getFilter(filterUndo).getProgram().script();
+                ? filters.getRecordedFilter(delivery.getFilterVersion())
+                : filters.getFilter(filterUndo).getProgram().script();
         searchedBytes += script.readsBody() ? delivery.getSizeBytes() : 0;
         ByteBuffer header = live.getReader().readHeader(emailId, delivery.isRepeat());
         DecodingVersion version = usesRecordedFilter
@@ -199,7 +207,7 @@ final class RepairEvaluator {
     /** Returns the delivery's recorded filter version, or null if its verdict cannot depend on the timeline. */
     private @Nullable Program findRecordedProgram(DeliveryOutline delivery) {
         return plan.readsMailbox(mailbox.getShard(), delivery.getFilterVersion())
-                ? new Program(plan.getRecordedFilter(mailbox.getShard(), delivery.getFilterVersion()), null)
+                ? new Program(filters.getRecordedFilter(delivery.getFilterVersion()), null)
                 : null;
     }
 
@@ -227,10 +235,9 @@ final class RepairEvaluator {
     private boolean mayTestTransactionFields(long filterUndo, long recordedVersion) {
         if (filterUndo == 0) {
             return RepeatHeaders.mayTestTransactionFields(
-                    plan.getRecordedFilter(mailbox.getShard(), recordedVersion),
-                    readFilterSource.apply(recordedVersion));
+                    filters.getRecordedFilter(recordedVersion), readFilterSource.apply(recordedVersion));
         }
-        ReplayFilter filter = plan.getFilter(filterUndo);
+        ReplayFilter filter = filters.getFilter(filterUndo);
         return RepeatHeaders.mayTestTransactionFields(filter.getProgram().script(), filter.getSource());
     }
 
