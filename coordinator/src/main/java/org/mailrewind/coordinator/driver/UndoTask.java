@@ -226,6 +226,7 @@ final class UndoTask implements ShardTask {
             text.add("the totals omit shards " + shardsWithoutTotals
                     + ", which committed this undo below feature level 3");
         }
+        ShortenedRanges.describe(progressByShard).ifPresent(text::add);
         return text.toString();
     }
 

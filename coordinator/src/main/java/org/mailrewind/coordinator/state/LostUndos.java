@@ -204,6 +204,12 @@ public record LostUndos(CoordinatorState.Builder state, Origin origin) {
 
     private void adoptCommit(Undo.Builder undo, UndoDirective directive) {
         if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+            StagedCommits.addStarts(
+                    state,
+                    undo,
+                    CommitExtents.listStarts(directive).stream()
+                            .filter(start -> start.getStartedMs() != 0)
+                            .toList());
             StagedCommits.setExtent(
                     undo,
                     undo.getCommitStartedMs() == 0

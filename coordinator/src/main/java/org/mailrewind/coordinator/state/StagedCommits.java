@@ -1,13 +1,17 @@
 package org.mailrewind.coordinator.state;
 
+import java.util.List;
 import org.mailrewind.client.CommitExtents;
 import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.CommitExtent;
+import org.mailrewind.client.proto.StageStart;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.CoordinatorStateOrBuilder;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 /** Decides which mailboxes a commit covers, and which filter versions it adds. */
 final class StagedCommits {
@@ -81,6 +85,20 @@ final class StagedCommits {
 
     private static int countNames(UndoScope scope) {
         return scope.getAddressesCount() + scope.getDomainsCount();
+    }
+
+    /** Adds those of {@code starts} whose stage is new. Call it before {@code undo} gets the extent that includes them. */
+    static void addStarts(CoordinatorStateOrBuilder state, Undo.Builder undo, List<StageStart> starts) {
+        if (!States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)) {
+            return;
+        }
+        List<StageStart> known = undo.getCommitStartedMs() == 0
+                ? List.of()
+                : CommitExtents.mergeStarts(
+                        undo.getStageStartsList(),
+                        CommitExtents.createStarts(
+                                undo.getExtent(), undo.getCommitStartedMs(), undo.getCommitRecoveryEpoch()));
+        undo.clearStageStarts().addAllStageStarts(CommitExtents.mergeStarts(known, starts));
     }
 
     /** Leaves the field absent for the whole scope, as in earlier releases. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.mailrewind.client.CommitExtents;
 import org.mailrewind.client.proto.CommitExtent;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.MailboxError;
@@ -473,6 +474,8 @@ final class UndoCommands {
         if (undo.getIsConcurrent()) {
             undo.setFirstOpenUndo(States.listOpenUndos(state).getFirst().getId());
         }
+        StagedCommits.addStarts(
+                state, undo, CommitExtents.createStarts(extent, origin.getTimeMs(), States.getRecoveryEpoch(state)));
         StagedCommits.setExtent(undo, extent);
         StagedCommits.addFilters(state, catalog, undo);
         if (undo.getCommitStartedMs() == 0) {

@@ -66,6 +66,7 @@ public final class UndoDirectives {
                     .setCommitRecoveryEpoch(undo.getCommitRecoveryEpoch());
         }
         if (getStep(undo) == UndoStep.UNDO_STEP_COMMIT) {
+            directive.addAllStageStarts(undo.getStageStartsList());
             if (undo.hasExtent()) {
                 directive.setExtent(undo.getExtent());
             }

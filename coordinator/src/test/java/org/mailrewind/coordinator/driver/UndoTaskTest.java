@@ -96,6 +96,16 @@ class UndoTaskTest {
     }
 
     @Test
+    void resultNamesAShardWhoseRangesARecoveryHasEnded() {
+        UndoProgress.Builder progress =
+                UndoProgress.newBuilder().setSequence(2).setDone(true).setRangeEndMs(1000);
+        task.onResponse(
+                0, ControlResponse.newBuilder().setUndoProgress(progress).build());
+        assertThat(task.createResult().getStepEnded().getOmission())
+                .contains("shards {0} were recovered or restored at 1970-01-01T00:00:01Z");
+    }
+
+    @Test
     void onlyANewMaximumOfCompletedWorkIsProgress() {
         reportProgress(2, 5);
         reportProgress(0, 0);

@@ -122,6 +122,20 @@ class StagedCommitsTest extends CommandsFixture {
         assertThat(States.getActiveFilter(state).getSource()).isEqualTo("keep;");
     }
 
+    @Test
+    void eachStageKeepsTheRecoveryEpochOfItsRequestThroughAnAdoption() {
+        endAllSteps();
+        submit(createStage(10).setRecoveryEpoch(1));
+        UndoDirective report = createDirective();
+        state = state.toBuilder().clearUndos().build();
+
+        adoptDirectives(report.toBuilder());
+
+        assertThat(createDirective().getStageStartsList())
+                .extracting(start -> start.getStage().getPercent() + "% in epoch " + start.getRecoveryEpoch())
+                .containsExactly("1% in epoch 0", "10% in epoch 1");
+    }
+
     private void allowUnavailableShards() {
         Command.Builder stage = createStage(1);
         stage.getChangeUndoBuilder().setAllowsUnavailable(true);

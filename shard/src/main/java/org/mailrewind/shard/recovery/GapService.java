@@ -41,6 +41,7 @@ import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.Proposer;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.shard.replica.WorkerPool;
+import org.mailrewind.shard.undo.state.StageRanges;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
@@ -394,6 +395,7 @@ public final class GapService {
                 .setRewindPoint(repair.getRewindPoint())
                 .setCommitStartedMs(repair.getCommitStartedMs())
                 .setCommitRecoveryEpoch(repair.getCommitRecoveryEpoch())
+                .addAllStageStarts(StageRanges.listStarts(repair))
                 .setScope(repair.getScope())
                 .setRepair(bounded);
     }

@@ -7,7 +7,6 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REWIND;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CommitExtent;
@@ -27,7 +26,6 @@ import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredOperation;
 
@@ -35,9 +33,6 @@ import org.mailrewind.store.StoredOperation;
 public final class DirectiveApplier {
     /** Distinguishes the history pin of a step in progress from a committed undo's, which has the undo's number. */
     private static final long STEP_PIN_BIT = 1L << 62;
-
-    /** The coordinator's time and a shard's differ by less. */
-    private static final long MAX_CLOCK_SKEW_MS = 1000;
 
     private DirectiveApplier() {}
 
@@ -113,7 +108,7 @@ public final class DirectiveApplier {
                         ? current.getRepair()
                         : CommitStages.prepareRepair(
                                 sameStep
-                                        ? current.getRepair()
+                                        ? StageRanges.continueCommit(current, directive, transaction.getReader())
                                         : getReplayedRepair(directive, current, transaction.getReader()),
                                 directive,
                                 transaction.getReader().getPosition());
@@ -163,46 +158,12 @@ public final class DirectiveApplier {
     public static void applyGap(ShardTransaction transaction) {
         ShardReader reader = transaction.getReader();
         for (UndoState state : UndoRows.listCommittingStates(reader)) {
-            ResolvedRepair repair =
-                    endRangeAtLoss(state.getRepair(), reader.listGaps().getLast());
-            UndoRows.writeState(transaction, state.toBuilder().setRepair(repair).build());
+            UndoRows.writeState(
+                    transaction,
+                    state.toBuilder()
+                            .setRepair(StageRanges.endAtLastGap(state, reader))
+                            .build());
         }
-    }
-
-    /**
-     * Returns the first lossy recovery since the start of {@code commit}. Whatever time the survivor's clock has given a
-     * gap, it counts if the commit arrives during its catch-up, or if the coordinator lost the commit before that catch-up.
-     */
-    private static Optional<HistoryGap> findFirstLoss(UndoDirective commit, ShardReader reader) {
-        return reader.listGaps().stream()
-                .filter(HistoryGap::renewsUidValidity)
-                .filter(gap -> gap.timeMs() >= commit.getCommitStartedMs() - MAX_CLOCK_SKEW_MS
-                        || gap.awaitsCatchUp()
-                        || gap.isCaughtUpAfter(commit.getCommitRecoveryEpoch()))
-                .findFirst();
-    }
-
-    /**
-     * Ends the ranges of a commit at {@code gap}, because the lost entries may have finished it. A filter that every mailbox
-     * has replaced is the exception: its range still includes the deliveries that the shard's outdated version has decided since.
-     */
-    private static ResolvedRepair endRangeAtLoss(ResolvedRepair resolved, HistoryGap gap) {
-        Repair repair = resolved.getRepair();
-        long position = gap.startPosition();
-        ResolvedRepair.Builder ended =
-                resolved.toBuilder().setRescanEndPosition(Math.min(resolved.getRescanEndPosition(), position));
-        if (repair.getCancelledClientsCount() > 0
-                && (!resolved.hasClientUntilPosition() || position < resolved.getClientUntilPosition())) {
-            ended.setClientUntilPosition(position);
-        }
-        boolean endsAtVersion = resolved.getScope().equals(UndoScope.getDefaultInstance())
-                && (!repair.hasUntil() || repair.getUntil().hasFilterVersion());
-        if (repair.hasFilterSource()
-                && !endsAtVersion
-                && (!resolved.hasUntilPosition() || position < resolved.getUntilPosition())) {
-            ended.setUntilPosition(position);
-        }
-        return ended.build();
     }
 
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {
@@ -416,11 +377,7 @@ public final class DirectiveApplier {
         if (current.getRepair().getUndo() != directive.getUndo() || current.getStep() != UNDO_STEP_REPLAY) {
             throw refuse(directive.getUndo(), "has not been replayed; run `undo replay` first");
         }
-        return directive.getCommitStartedMs() == 0
-                ? current.getRepair()
-                : findFirstLoss(directive, reader)
-                        .map(gap -> endRangeAtLoss(current.getRepair(), gap))
-                        .orElse(current.getRepair());
+        return StageRanges.beginCommit(current.getRepair(), directive, reader);
     }
 
     private static ResolvedRepair getCommittedRepair(long undo, ShardReader reader) {

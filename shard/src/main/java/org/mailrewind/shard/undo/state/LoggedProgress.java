@@ -23,6 +23,7 @@ public final class LoggedProgress {
         UndoProgress.Builder progress = UndoProgress.newBuilder()
                 .setSequence(directive.getSequence())
                 .setDone(true)
+                .setRangeEndMs(StageRanges.getFirstEndMs(committed))
                 .setLacksTotals(!committed.hasCommitResults())
                 .setMailboxesDone(results.getMailboxCount())
                 .setMailboxesTotal(results.getMailboxCount())
@@ -56,6 +57,9 @@ public final class LoggedProgress {
                 .setMailboxesDone(results.getMailboxCount())
                 .setVerbsTotal(reader.countVerbsAfter(state.getRepair().getRewindPosition()))
                 .setTotals(results.getTotals());
+        if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
+            progress.setRangeEndMs(StageRanges.getFirstEndMs(state.getRepair()));
+        }
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
             if (mailbox != null && hasCutOver(mailbox, state.getRepair())) {

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.replay.DeliveryOutline;
@@ -31,6 +32,7 @@ public final class ShardPlan {
     /** The plans of a node's shards and open undos share each repair's sources. */
     private static final Interner<org.mailrewind.client.proto.Repair> REPAIRS = Interner.newWeakInterner();
 
+    private final ReplayPlans replayPlans;
     private final ReplayPlan replayPlan;
     private final RecordedFilters recordedFilters = new RecordedFilters();
     private final Long2ObjectMap<ResolvedRepair> repairsByUndo = new Long2ObjectOpenHashMap<>();
@@ -58,8 +60,12 @@ public final class ShardPlan {
         addRepair(open);
         hasUserFilter = repairsByUndo.values().stream()
                 .anyMatch(repair -> repair.getRepair().hasUserFilterSource());
-        replayPlan =
-                new ReplayPlan(committed.stream().map(ShardPlan::toRepair).toList(), toRepair(open), isVerification);
+        replayPlans = new ReplayPlans(
+                committed.stream().map(repair -> getRepair(repair.getUndo())).toList(),
+                getRepair(open.getUndo()),
+                isVerification,
+                ShardPlan::toRepair);
+        replayPlan = replayPlans.getCommonPlan();
     }
 
     private void addRepair(ResolvedRepair repair) {
@@ -144,6 +150,11 @@ public final class ShardPlan {
 
     public ReplayPlan getReplayPlan() {
         return replayPlan;
+    }
+
+    /** Unlike {@link #getReplayPlan()}, has the ranges that apply to the mailbox at {@code address}. */
+    public ReplayPlan getReplayPlan(Address address) {
+        return replayPlans.getPlan(address);
     }
 
     public long getUndo() {

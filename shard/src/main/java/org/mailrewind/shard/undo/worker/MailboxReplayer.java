@@ -108,7 +108,7 @@ public final class MailboxReplayer {
         this.hasCutoverInWindow =
                 layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
         this.replay = new MailboxReplay(
-                plan.getReplayPlan(), oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
+                plan.getReplayPlan(address), oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
         for (HistoryRecord entry : layoutEntries) {
             variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
                     + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();

@@ -1,0 +1,162 @@
+package org.mailrewind.shard.undo.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.mailrewind.client.CommitExtents;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.StageStart;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.StageRange;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.HistoryGap;
+import org.mailrewind.store.ShardReader;
+
+/**
+ * Ends a repair's ranges at a lossy gap for the stages that were requested before it, because the lost entries may have
+ * finished those. Below feature level 5, the gap ends them for the whole scope.
+ */
+public final class StageRanges {
+    /** The coordinator's time and a shard's differ by less. */
+    private static final long MAX_CLOCK_SKEW_MS = 1000;
+
+    private StageRanges() {}
+
+    /** Returns the repair with which the first commit {@code directive} applies {@code replayed}. */
+    static ResolvedRepair beginCommit(ResolvedRepair replayed, UndoDirective directive, ShardReader reader) {
+        List<StageStart> starts = CommitExtents.listStarts(directive);
+        if (hasRangePerStage(reader)) {
+            return addStages(replayed, starts, reader.listGaps());
+        }
+        return findFirstLoss(starts.getFirst(), reader.listGaps())
+                .map(gap -> endRanges(replayed, gap.startPosition()))
+                .orElse(replayed);
+    }
+
+    /** Returns the repair of the unfinished commit {@code state}, with the stages that {@code directive} adds. */
+    static ResolvedRepair continueCommit(UndoState state, UndoDirective directive, ShardReader reader) {
+        return hasRangePerStage(reader)
+                        && !CommitStages.getNextExtent(directive, state, true).equals(state.getExtent())
+                ? addStages(addPresentStages(state), CommitExtents.listStarts(directive), reader.listGaps())
+                : state.getRepair();
+    }
+
+    /** Returns the repair of the unfinished commit {@code state} after the shard's last gap. */
+    static ResolvedRepair endAtLastGap(UndoState state, ShardReader reader) {
+        HistoryGap gap = reader.listGaps().getLast();
+        if (!hasRangePerStage(reader)) {
+            return endRanges(state.getRepair(), gap.startPosition());
+        }
+        ResolvedRepair.Builder repair = addPresentStages(state).toBuilder();
+        for (StageRange.Builder range : repair.getStageRangesBuilderList()) {
+            if (!range.hasEndPosition()
+                    && !state.getFinishedExtent()
+                            .getStagesList()
+                            .contains(range.getStart().getStage())) {
+                setEnd(range, state.getRepair(), gap);
+            }
+        }
+        return repair.build();
+    }
+
+    /** Returns the position at which a gap ends the ranges of {@code repair} for {@code address}, or {@link Long#MAX_VALUE}. */
+    static long getEndPosition(ResolvedRepair repair, Address address) {
+        return repair.getStageRangesList().stream()
+                .filter(range -> CommitExtents.contains(range.getStart(), address.value()))
+                .findFirst()
+                .filter(StageRange::hasEndPosition)
+                .map(StageRange::getEndPosition)
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns {@code repair} with the ranges that it has for {@code address}. */
+    public static ResolvedRepair restrictToMailbox(ResolvedRepair repair, Address address) {
+        long position = getEndPosition(repair, address);
+        return position == Long.MAX_VALUE ? repair : endRanges(repair, position);
+    }
+
+    static boolean isShortened(ResolvedRepair repair) {
+        return repair.getStageRangesList().stream().anyMatch(StageRange::hasEndPosition);
+    }
+
+    /** Returns the time of the first gap that has ended the ranges of a stage, or zero. */
+    static long getFirstEndMs(ResolvedRepair repair) {
+        return repair.getStageRangesList().stream()
+                .filter(StageRange::hasEndPosition)
+                .mapToLong(StageRange::getEndMs)
+                .min()
+                .orElse(0);
+    }
+
+    public static List<StageStart> listStarts(ResolvedRepair repair) {
+        return repair.getStageRangesList().stream().map(StageRange::getStart).toList();
+    }
+
+    private static boolean hasRangePerStage(ShardReader reader) {
+        return reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
+    }
+
+    /** A commit that began below feature level 5 has no entries for its stages. Its ranges already end at any gap since. */
+    private static ResolvedRepair addPresentStages(UndoState state) {
+        return addStages(
+                state.getRepair(),
+                CommitExtents.createStarts(
+                        state.getExtent(), state.getCommitStartedMs(), state.getCommitRecoveryEpoch()),
+                List.of());
+    }
+
+    private static ResolvedRepair addStages(ResolvedRepair repair, List<StageStart> starts, List<HistoryGap> gaps) {
+        ResolvedRepair.Builder extended = repair.toBuilder();
+        List<StageStart> merged = CommitExtents.mergeStarts(listStarts(repair), starts);
+        for (StageStart start : merged.subList(repair.getStageRangesCount(), merged.size())) {
+            StageRange.Builder range = extended.addStageRangesBuilder().setStart(start);
+            findFirstLoss(start, gaps).ifPresent(gap -> setEnd(range, repair, gap));
+        }
+        return extended.build();
+    }
+
+    private static void setEnd(StageRange.Builder range, ResolvedRepair repair, HistoryGap gap) {
+        boolean endsBeforeGap = repair.hasUntilPosition() && repair.getUntilPosition() <= gap.startPosition();
+        if (!endsBeforeGap && !endRanges(repair, gap.startPosition()).equals(repair)) {
+            range.setEndPosition(gap.startPosition()).setEndMs(gap.timeMs());
+        }
+    }
+
+    /**
+     * Returns the first lossy recovery since {@code start}. Whatever time the survivor's clock has given a gap, it counts if
+     * the stage arrives during its catch-up, or if the coordinator lost the stage before that catch-up.
+     */
+    private static Optional<HistoryGap> findFirstLoss(StageStart start, List<HistoryGap> gaps) {
+        return gaps.stream()
+                .filter(gap -> gap.renewsUidValidity() && start.getStartedMs() != 0)
+                .filter(gap -> gap.timeMs() >= start.getStartedMs() - MAX_CLOCK_SKEW_MS
+                        || gap.awaitsCatchUp()
+                        || gap.isCaughtUpAfter(start.getRecoveryEpoch()))
+                .findFirst();
+    }
+
+    /**
+     * Ends the ranges at {@code position}. A filter that every mailbox has replaced is the exception: its range still includes
+     * the deliveries that the shard's outdated version has decided since.
+     */
+    private static ResolvedRepair endRanges(ResolvedRepair resolved, long position) {
+        Repair repair = resolved.getRepair();
+        ResolvedRepair.Builder ended =
+                resolved.toBuilder().setRescanEndPosition(Math.min(resolved.getRescanEndPosition(), position));
+        if (repair.getCancelledClientsCount() > 0
+                && (!resolved.hasClientUntilPosition() || position < resolved.getClientUntilPosition())) {
+            ended.setClientUntilPosition(position);
+        }
+        boolean endsAtVersion = resolved.getScope().equals(UndoScope.getDefaultInstance())
+                && (!repair.hasUntil() || repair.getUntil().hasFilterVersion());
+        if (repair.hasFilterSource()
+                && !endsAtVersion
+                && (!resolved.hasUntilPosition() || position < resolved.getUntilPosition())) {
+            ended.setUntilPosition(position);
+        }
+        return ended.build();
+    }
+}
