@@ -17,6 +17,7 @@ import org.mailrewind.model.OverloadedException;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.sieve.ScriptChecker;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
 
@@ -56,9 +57,9 @@ final class ScriptCommands {
                 }
             }
             case HAVESPACE -> checkSpace(arguments.getFirst(), arguments.getLast());
-            case CHECKSCRIPT -> checkSyntax(arguments.getFirst(), memory);
+            case CHECKSCRIPT -> checkSyntax(arguments.getFirst());
             case PUTSCRIPT -> {
-                checkSyntax(arguments.getLast(), memory);
+                checkSyntax(arguments.getLast());
                 sendRequest(request.setPutScript(
                         PutScript.newBuilder().setName(arguments.getFirst()).setSource(arguments.getLast())));
             }
@@ -109,9 +110,10 @@ final class ScriptCommands {
         }
     }
 
-    private void checkSyntax(String source, MemoryBudget.Reservation memory) throws CommandException {
+    private void checkSyntax(String source) throws CommandException {
         try {
-            var _ = UserScript.compileNew(source, server.hasRelay(), new MemoryMeter(memory));
+            var _ = ScriptChecker.runCheck(
+                    getAddress(), memory -> UserScript.compileNew(source, server.hasRelay(), memory));
         } catch (SieveSyntaxException | MemoryMeter.LimitExceededException e) {
             // Roundcube's editor marks the line of an error that has "line N:".
             String message = String.valueOf(e.getMessage()).replaceFirst(", column", ": column");

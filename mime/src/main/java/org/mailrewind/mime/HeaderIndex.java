@@ -61,6 +61,17 @@ public final class HeaderIndex {
         return fieldCounts[slot];
     }
 
+    /** Returns the size of the slot's raw values, with their line ends. */
+    public long countFieldBytes(int slot) {
+        long sizeBytes = 0;
+        int entry = lastEntries[slot];
+        for (int index = 0; index < fieldCounts[slot]; index++) {
+            sizeBytes += entries[entry + END] - entries[entry + VALUE_START];
+            entry = entries[entry + PREVIOUS_ENTRY];
+        }
+        return sizeBytes;
+    }
+
     /** Returns {@link HeaderField#decodeValue} of the slot's fields, in order. */
     public ByteRange[] decodeValues(int slot, DecodingVersion version) {
         ByteRange[] values = unfoldValues(slot);

@@ -354,13 +354,15 @@ public final class ShardHost implements AutoCloseable {
         return Scrubber.findOldestPassAge(replicas.values());
     }
 
-    /** Returns the recent alerts, and the present warnings about retention. */
+    /** Returns the recent alerts, and the present warnings about retention and slow filters. */
     public List<String> listWarnings() {
         Stream<String> retentionWarnings =
                 replicas.values().stream().flatMap(replica -> replica.getMaintenance().listWarnings().stream());
-        return Stream.concat(
+        return Stream.of(
                         listRecentAlerts().stream(),
-                        retentionWarnings.distinct().sorted())
+                        retentionWarnings.distinct().sorted(),
+                        resources.filterScheduler.listWarnings().stream())
+                .flatMap(warnings -> warnings)
                 .toList();
     }
 

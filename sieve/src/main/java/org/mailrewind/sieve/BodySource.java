@@ -3,6 +3,7 @@ package org.mailrewind.sieve;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.MimePart;
@@ -46,8 +47,8 @@ interface BodySource extends ValueSource {
         }
     }
 
-    /** The decoded parts that have one of the lower-case {@code types}. */
-    record Content(List<String> types) implements BodySource {
+    /** The decoded parts that have one of the lower-case {@code types}. The empty string selects every part. */
+    record Content(Set<String> types) implements BodySource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
             List<ByteRange> values = new ArrayList<>();
@@ -70,12 +71,14 @@ interface BodySource extends ValueSource {
         }
 
         private boolean isSearched(MimePart part) {
-            return types.stream().anyMatch(type -> hasType(part, type));
+            return types.contains("")
+                    || types.contains(part.getType())
+                    || types.contains(part.getType() + "/" + part.getSubtype());
         }
     }
 
-    /** The empty string selects every part, and a type without a subtype selects all of its subtypes. */
+    /** A type without a subtype selects all of its subtypes. */
     private static boolean hasType(MimePart part, String type) {
-        return type.isEmpty() || type.equals(part.getType()) || type.equals(part.getType() + "/" + part.getSubtype());
+        return type.equals(part.getType()) || type.equals(part.getType() + "/" + part.getSubtype());
     }
 }

@@ -56,6 +56,16 @@ final class Conditions {
             }
         }
         Predicate<ByteRange> matcher = createMatcher(options, otherKeys);
+        boolean isEquality = options.getMatchType() == MatchType.IS;
+        long stepsPerByte = isEquality
+                ? 1
+                : otherKeys.stream()
+                        .mapToLong(WildcardPattern::countStepsPerByte)
+                        .sum();
+        // Only a number's digits are read beyond the key's length.
+        int maxComparedBytes = isEquality && options.getCollation() != Collation.ASCII_NUMERIC
+                ? otherKeys.stream().mapToInt(String::length).max().orElse(0)
+                : Integer.MAX_VALUE;
         List<Condition> conditions = new ArrayList<>();
         for (int sourceId : Arrays.stream(sourceIds).distinct().toArray()) {
             if (!substrings.isEmpty()) {
@@ -64,7 +74,7 @@ final class Conditions {
             if (options.getMatchType() == MatchType.MATCHES && sources.getFirst() instanceof BodySource) {
                 otherKeys.forEach(key -> conditions.add(matchBodyPattern(plan, sourceId, options.getCollation(), key)));
             } else if (!otherKeys.isEmpty()) {
-                conditions.add(evaluation -> matchesAny(evaluation.getValues(sourceId), matcher));
+                conditions.add(evaluation -> matchesAny(evaluation, sourceId, matcher, stepsPerByte, maxComparedBytes));
             }
         }
         return anyOf(conditions);
@@ -77,7 +87,8 @@ final class Conditions {
         pattern.listLiterals().stream()
                 .limit(MAX_PREFILTERS_PER_KEY)
                 .forEach(literal -> steps.add(plan.addPrefilter(sourceId, collation, literal)));
-        steps.add(evaluation -> matchesAny(evaluation.getValues(sourceId), pattern::matches));
+        steps.add(evaluation -> matchesAny(
+                evaluation, sourceId, pattern::matches, WildcardPattern.countStepsPerByte(key), Integer.MAX_VALUE));
         return allOf(steps);
     }
 
@@ -91,8 +102,15 @@ final class Conditions {
         };
     }
 
-    private static boolean matchesAny(ByteRange[] values, Predicate<ByteRange> matcher) {
-        for (ByteRange value : values) {
+    private static boolean matchesAny(
+            Evaluation evaluation,
+            int sourceId,
+            Predicate<ByteRange> matcher,
+            long stepsPerByte,
+            int maxComparedBytes) {
+        for (ByteRange value : evaluation.getValues(sourceId)) {
+            evaluation.addSteps(
+                    Evaluation.STEPS_PER_VALUE + stepsPerByte * Math.min(value.getLength(), maxComparedBytes));
             if (matcher.test(value)) {
                 return true;
             }

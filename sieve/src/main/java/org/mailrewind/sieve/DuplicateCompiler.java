@@ -23,7 +23,7 @@ final class DuplicateCompiler {
             // Unrelated emails can share an empty id.
             return id.getLength() > 0
                     && !window.isZero()
-                    && evaluation.getInput().duplicates().testAndTrack(handle.apply(evaluation), id, window, renews);
+                    && evaluation.testDuplicate(handle.apply(evaluation), id, window, renews);
         }
     }
 

@@ -17,4 +17,7 @@ public interface DuplicateTracker {
      * delivery tracks it if not, and also if {@code renews}.
      */
     boolean testAndTrack(String handle, ByteRange id, Duration window, boolean renews);
+
+    /** Drops the ids that this delivery would track, because its script has failed (RFC 7352 section 3). */
+    default void cancelTracking() {}
 }

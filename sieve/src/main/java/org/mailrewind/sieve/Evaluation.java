@@ -1,6 +1,7 @@
 package org.mailrewind.sieve;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,18 @@ final class Evaluation {
     /** A cached value's objects and its references, without its bytes. */
     static final int VALUE_OVERHEAD_BYTES = 80;
 
+    /** Compiling takes a step for this much of its result. */
+    static final int COMPILED_BYTES_PER_STEP = 16;
+
+    /** Passing one value to a comparison, whatever its length. */
+    static final int STEPS_PER_VALUE = 8;
+
+    /** Decoding a header field, or parsing its addresses. */
+    private static final int STEPS_PER_FIELD_BYTE = 8;
+
+    /** Scanning a header block, or decoding a body. */
+    private static final int SCANNED_BYTES_PER_STEP = 2;
+
     /** The index entry and the decoded value of a field of three bytes, which also covers decoding a long one. */
     private static final int MEMORY_PER_HEADER_BYTE = 32;
 
@@ -29,6 +42,7 @@ final class Evaluation {
     private final SieveInput input;
     private final DecodingVersion version;
     private final LongConsumer memory;
+    private final @Nullable LongConsumer steps;
     private long memoryBytes;
 
     private final ByteRange[][] valuesBySource;
@@ -41,10 +55,20 @@ final class Evaluation {
     private final ActionList actions;
     private final @Nullable UserRun userRun;
 
-    /** @param userRun null for the site filter */
+    private final boolean isIncluded;
+
+    /**
+     * @param steps null if nobody counts them, which requires that {@code userRun} is null
+     * @param userRun null for the site filter
+     */
     Evaluation(
-            ScanPlan plan, SieveInput input, DecodingVersion version, LongConsumer memory, @Nullable UserRun userRun) {
-        this(plan, input, version, memory, userRun, new ActionList());
+            ScanPlan plan,
+            SieveInput input,
+            DecodingVersion version,
+            LongConsumer memory,
+            @Nullable LongConsumer steps,
+            @Nullable UserRun userRun) {
+        this(plan, input, version, memory, steps, userRun, null);
     }
 
     private Evaluation(
@@ -52,10 +76,13 @@ final class Evaluation {
             SieveInput input,
             DecodingVersion version,
             LongConsumer memory,
+            @Nullable LongConsumer steps,
             @Nullable UserRun userRun,
-            ActionList actions) {
+            @Nullable ActionList parentActions) {
+        this.steps = steps;
+        isIncluded = parentActions != null;
         this.userRun = userRun;
-        this.actions = actions;
+        actions = parentActions == null ? new ActionList() : parentActions;
         this.version = version;
         this.plan = plan;
         this.input = input;
@@ -65,25 +92,34 @@ final class Evaluation {
         searchesDone = new boolean[searchResults.length];
     }
 
-    ScriptResult computeResult(List<Command> script) {
-        addMemory((long) Math.min(input.headers().remaining(), SieveScript.MAX_HEADER_BYTES) * MEMORY_PER_HEADER_BYTE);
+    /** @param scriptStepCount covers the work that each command and test does regardless of the email and of variables */
+    ScriptResult computeResult(List<Command> script, long scriptStepCount) {
         try {
+            addMemory((long) getHeaderSizeBytes() * MEMORY_PER_HEADER_BYTE);
+            addSteps(scriptStepCount);
             runBlock(script);
+            ScriptResult result = actions.buildResult();
+            if (userRun != null) {
+                userRun.addResult(result);
+            }
+            return result;
         } catch (SieveRuntimeException e) {
             return ActionList.createErrorResult(String.valueOf(e.getMessage()));
         } finally {
             releaseHeaders();
         }
-        return actions.buildResult();
     }
 
     Command.ControlFlow runIncludedScript(UserScript script) {
         // A thread has one header index, which getHeaders fills again afterwards.
         releaseHeaders();
-        Evaluation included = new Evaluation(script.getPlan(), input, version, this::addMemory, userRun, actions);
+        Evaluation included = new Evaluation(script.getPlan(), input, version, memory, steps, userRun, actions);
         included.content = getContent();
         try {
-            return included.runBlock(script.getCommands());
+            addSteps(script.getSourceLength());
+            Command.ControlFlow flow = included.runBlock(script.getCommands());
+            memory.accept(-included.memoryBytes);
+            return flow;
         } finally {
             included.releaseHeaders();
         }
@@ -103,7 +139,9 @@ final class Evaluation {
                 case Command.If conditional -> flow = runFirstMatchingBranch(conditional.branches());
                 case Command.FileInto action -> {
                     actions.addTarget(
-                            action.folder().apply(this), action.flags().apply(this), action.create());
+                            action.folder().apply(this),
+                            meterFlags(action.flags().apply(this)),
+                            action.create());
                     if (!action.copy()) {
                         actions.cancelImplicitKeep();
                     }
@@ -130,10 +168,13 @@ final class Evaluation {
     private void changeFlags(Command.ChangeFlags action) {
         String variable = action.variable();
         FlagSet changed = Flags.apply(
-                variable == null ? actions.getFlags() : getVariables().getFlags(variable),
+                variable == null ? getFlags() : getVariableFlags(variable),
                 action.operation(),
                 action.flags().apply(this));
         if (variable == null) {
+            if (userRun != null) {
+                userRun.addMemory(Flags.estimateKeywordBytes(changed) - Flags.estimateKeywordBytes(actions.getFlags()));
+            }
             actions.setFlags(changed);
         } else {
             getVariables().setValue(variable, String.join(" ", Flags.toNames(changed)));
@@ -153,11 +194,40 @@ final class Evaluation {
         return Objects.requireNonNull(userRun, "only a user's script can read the time or include another");
     }
 
-    /** Counts a comparison towards {@link UserScript#MAX_MATCH_STEP_COUNT} before it is made. */
+    /** Counts a comparison towards {@link UserScript#MAX_STEP_COUNT} before it is made. */
     void addMatchSteps(ByteRange value, long stepsPerByte) {
-        if (userRun != null) {
-            userRun.addMatchSteps((value.getLength() + 1L) * stepsPerByte);
+        if (steps != null) {
+            long stepCount = (value.getLength() + 1L) * stepsPerByte;
+            if (userRun != null) {
+                userRun.addMatchSteps(stepCount);
+            }
+            steps.accept(stepCount);
+            addSteps(STEPS_PER_VALUE);
         }
+    }
+
+    /** Counts other work, which {@link UserRun} limits only from feature level 5. */
+    void addSteps(long stepCount) {
+        if (steps != null) {
+            if (userRun != null) {
+                userRun.addOtherSteps(stepCount);
+            }
+            steps.accept(stepCount);
+        }
+    }
+
+    boolean testFolder(String name) {
+        if (userRun != null) {
+            userRun.addFolderTest(name, this);
+        }
+        return input.folderExists().test(name);
+    }
+
+    boolean testDuplicate(String handle, ByteRange id, Duration window, boolean renews) {
+        if (userRun != null) {
+            userRun.addDuplicateTest(this);
+        }
+        return input.duplicates().testAndTrack(handle, id, window, renews);
     }
 
     /** Reports an allocation before it is made, or a release as a negative size. */
@@ -175,18 +245,33 @@ final class Evaluation {
     }
 
     FlagSet getFlags() {
-        return actions.getFlags();
+        return meterFlags(actions.getFlags());
+    }
+
+    FlagSet getVariableFlags(String name) {
+        addSteps((long) Template.STEPS_PER_CHARACTER
+                * getVariables().getValue(name).length());
+        return getVariables().getFlags(name);
+    }
+
+    /** Counts the steps of sorting or copying {@code flags}. */
+    private FlagSet meterFlags(FlagSet flags) {
+        if (steps != null) {
+            addSteps(Flags.estimateKeywordBytes(flags));
+        }
+        return flags;
     }
 
     Variables getVariables() {
         if (variables == null) {
-            variables = new Variables(userRun == null ? Map.of() : userRun.getGlobalValues());
+            variables = new Variables(userRun == null ? Map.of() : userRun.getGlobalValues(), this::addMemory, memory);
         }
         return variables;
     }
 
     HeaderIndex getHeaders() {
         if (headers == null) {
+            addSteps(getHeaderSizeBytes() / SCANNED_BYTES_PER_STEP);
             headers = HEADER_INDEXES.get();
             headers.scan(getHeaderBlock(), plan.getHeaderNames());
         }
@@ -195,10 +280,37 @@ final class Evaluation {
 
     /** Finds fields by name. {@link ScanPlan#mayReadField} must hold for {@code names}. */
     Stream<HeaderField> streamFields(List<String> names) {
-        if (userRun != null) {
-            userRun.addMatchSteps((long) names.size() * HeaderBlock.findEnd(input.headers()));
+        Stream<HeaderField> fields = names.stream().flatMap(getHeaderBlock()::streamFields);
+        if (steps == null) {
+            return fields;
         }
-        return names.stream().flatMap(getHeaderBlock()::streamFields);
+        long stepCount = (long) names.size() * HeaderBlock.findEnd(input.headers());
+        if (userRun != null) {
+            userRun.addMatchSteps(stepCount);
+        }
+        steps.accept(stepCount);
+        return fields.map(field -> {
+            addSteps((long) STEPS_PER_FIELD_BYTE * field.getRawBytes().length);
+            return field;
+        });
+    }
+
+    /** Counts the steps of decoding the fields in a header slot. */
+    void addSlotSteps(int slot) {
+        if (steps != null) {
+            addSteps(STEPS_PER_FIELD_BYTE * getHeaders().countFieldBytes(slot));
+        }
+    }
+
+    /** The main script's estimate for the header block covers only its own values. */
+    void addFieldMemory(ByteRange value) {
+        if (isIncluded) {
+            addMemory(VALUE_OVERHEAD_BYTES + value.getLength());
+        }
+    }
+
+    private int getHeaderSizeBytes() {
+        return Math.min(input.headers().remaining(), SieveScript.MAX_HEADER_BYTES);
     }
 
     Stream<ByteRange> decodeFields(List<String> names) {
@@ -240,7 +352,11 @@ final class Evaluation {
     ByteRange[] getValues(int sourceId) {
         ByteRange[] values = valuesBySource[sourceId];
         if (values == null) {
-            values = plan.getSources().get(sourceId).extractValues(this);
+            ValueSource source = plan.getSources().get(sourceId);
+            if (steps != null && source instanceof BodySource) {
+                addSteps(input.sizeBytes() / SCANNED_BYTES_PER_STEP);
+            }
+            values = source.extractValues(this);
             valuesBySource[sourceId] = values;
         }
         return values;

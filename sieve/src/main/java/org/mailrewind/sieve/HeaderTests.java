@@ -57,8 +57,8 @@ public final class HeaderTests {
             }
             return false;
         };
-        new Evaluation(plan, input, VERSION, _ -> {}, null)
-                .computeResult(List.of(new Command.If(List.of(new Command.Branch(evaluateAll, List.of())))));
+        new Evaluation(plan, input, VERSION, _ -> {}, null, null)
+                .computeResult(List.of(new Command.If(List.of(new Command.Branch(evaluateAll, List.of())))), 0);
         return results;
     }
 }

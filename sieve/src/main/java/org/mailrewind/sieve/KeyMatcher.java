@@ -15,6 +15,13 @@ interface KeyMatcher {
     /** Returns whether any value matches any key. */
     boolean matchValues(Stream<ByteRange> values, Evaluation evaluation);
 
+    /** Returns the steps that {@link #create} takes for {@code key}, beyond those in proportion to its memory. */
+    static long countCompileSteps(MatchOptions options, String key) {
+        return options.getMatchType() == MatchType.REGEX
+                ? RegexPattern.countCompileSteps(key, options.getCollation())
+                : 0;
+    }
+
     /**
      * With {@code captures}, a successful {@code :matches} or {@code :regex} sets the match variables.
      *
@@ -45,7 +52,11 @@ interface KeyMatcher {
                 ? 1
                 : keys.stream().mapToLong(WildcardPattern::countStepsPerByte).sum();
         return options.getMatchType() == MatchType.COUNT
-                ? (values, _) -> matcher.test(ByteRange.of(Long.toString(values.count())))
+                ? (values, evaluation) -> matcher.test(ByteRange.of(Long.toString(values.mapToLong(_ -> {
+                            evaluation.addSteps(1);
+                            return 1;
+                        })
+                        .sum())))
                 : (values, evaluation) -> values.anyMatch(value -> {
                     evaluation.addMatchSteps(value, stepsPerByte);
                     return matcher.test(value);
@@ -58,7 +69,7 @@ interface KeyMatcher {
             RegexPattern pattern = new RegexPattern(key, options.getCollation(), isStored, memory);
             return (value, evaluation) -> {
                 evaluation.addMatchSteps(value, pattern.getInstructionCount());
-                return pattern.findCaptures(value, evaluation::addMemory);
+                return pattern.findCaptures(value, evaluation::addMemory, evaluation::addSteps);
             };
         }
         memory.accept(WildcardPattern.estimateSizeBytes(key));
@@ -76,6 +87,7 @@ interface KeyMatcher {
             for (BiFunction<ByteRange, Evaluation, @Nullable List<String>> pattern : patterns) {
                 List<String> captures = pattern.apply(value, evaluation);
                 if (captures != null) {
+                    evaluation.addSteps((long) Evaluation.STEPS_PER_VALUE * captures.size());
                     evaluation.getVariables().setCaptures(captures);
                     return true;
                 }

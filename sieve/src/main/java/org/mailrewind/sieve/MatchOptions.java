@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderField;
@@ -168,7 +169,7 @@ final class MatchOptions {
         }
         List<Token> types = reader.readStringList("a content type in quotes");
         return new BodySource.Content(
-                types.stream().map(type -> type.text().toLowerCase(Locale.ROOT)).toList());
+                types.stream().map(type -> type.text().toLowerCase(Locale.ROOT)).collect(Collectors.toSet()));
     }
 
     MatchType getMatchType() {

@@ -35,6 +35,24 @@ final class RegexPattern {
     /** A search has up to two states per instruction, and each state has two offsets per group. */
     private static final int SEARCH_BYTES_PER_GROUP = 16;
 
+    /** {@link #ELEMENT} and the library each read the key twice. */
+    private static final int COMPILE_STEPS_PER_CHARACTER = 32;
+
+    /** Sorting the ranges of a bracket expression and factoring alternatives take quadratic time at worst. */
+    private static final int SQUARED_CHARACTERS_PER_STEP = 32;
+
+    /** Each state of a search for captures copies the offsets of all groups. */
+    private static final int GROUPS_PER_STEP = 8;
+
+    /** The last code point that has another case in the library's tables. */
+    private static final int MAX_FOLDED_CODE_POINT = 0x1044F;
+
+    /** An escape without braces, such as {@code \777}. */
+    private static final int MAX_SHORT_ESCAPE_CODE_POINT = 0x1FF;
+
+    private static final java.util.regex.Pattern HEX_ESCAPE =
+            java.util.regex.Pattern.compile("\\\\x\\{0*+(\\p{XDigit}{1,6})}");
+
     static {
         Re2jInternals.closeFoldCycles();
     }
@@ -65,6 +83,40 @@ final class RegexPattern {
         searchBytes = instructionCount * (BYTES_PER_INSTRUCTION + (long) pattern.groupCount() * SEARCH_BYTES_PER_GROUP);
     }
 
+    /** Returns an upper bound of the steps that compiling {@code key} takes, beyond those in proportion to its memory. */
+    static long countCompileSteps(String key, Collation collation) {
+        long length = key.length();
+        boolean mayFold = collation == Collation.ASCII_CASEMAP || key.contains("(?");
+        long stepCount = length * COMPILE_STEPS_PER_CHARACTER + length * length / SQUARED_CHARACTERS_PER_STEP;
+        boolean followsBracket = false;
+        for (int index = 0; index < key.length(); index++) {
+            if (key.charAt(index) == '[' || key.startsWith("\\Q", index)) {
+                // ELEMENT can read to the key's end before it finds that this is never closed.
+                stepCount += 2 * (length - index);
+                followsBracket = true;
+            } else if (mayFold && followsBracket && key.charAt(index) == '-' && index + 1 < key.length()) {
+                // The library folds a range one code point at a time. Inline flags make it do so in each of two parses.
+                stepCount += 2L * measureRange(key, index);
+            }
+        }
+        return stepCount;
+    }
+
+    /** Returns an upper bound of the code points in a range whose hyphen is at {@code hyphenIndex}. */
+    private static int measureRange(String key, int hyphenIndex) {
+        int previous = key.codePointBefore(hyphenIndex);
+        // An ASCII character may end an escape.
+        int first = previous < 0x80 ? 0 : previous;
+        int last = key.codePointAt(hyphenIndex + 1);
+        if (last == '\\' && hyphenIndex + 2 < key.length()) {
+            var escape = HEX_ESCAPE.matcher(key).region(hyphenIndex + 1, key.length());
+            last = escape.lookingAt()
+                    ? Integer.parseInt(escape.group(1), 16)
+                    : Math.max(MAX_SHORT_ESCAPE_CODE_POINT, key.codePointAt(hyphenIndex + 2));
+        }
+        return Math.max(0, Math.min(last, MAX_FOLDED_CODE_POINT) - first);
+    }
+
     long getInstructionCount() {
         return instructionCount;
     }
@@ -75,9 +127,17 @@ final class RegexPattern {
 
     /** Returns the leftmost longest match and its groups, or null if there is none. */
     @Nullable
-    List<String> findCaptures(ByteRange value, LongConsumer memory) {
-        List<String> captures =
-                search(value.toString(), memory, matcher -> matcher.find() ? listCaptures(matcher) : List.of());
+    List<String> findCaptures(ByteRange value, LongConsumer memory, LongConsumer steps) {
+        List<String> captures = search(value.toString(), memory, matcher -> {
+            if (!matcher.find()) {
+                return List.of();
+            }
+            // The first call of Matcher.group searches the match again.
+            steps.accept((matcher.end() - matcher.start() + 1L)
+                    * instructionCount
+                    * Math.ceilDiv(pattern.groupCount(), GROUPS_PER_STEP));
+            return listCaptures(matcher);
+        });
         return captures.isEmpty() ? null : captures;
     }
 

@@ -104,7 +104,9 @@ final class ScanPlan {
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private final Set<TextQuery.Key> textKeys = new LinkedHashSet<>();
         private final LongConsumer memory;
+        private final LongConsumer steps;
         private long memoryBytes;
+        private long stepCount;
         private boolean isNewScript;
         private boolean hasTextQuery;
         private int bodyTestCount;
@@ -114,14 +116,28 @@ final class ScanPlan {
         private boolean computesHeaderName;
         private boolean tracksDuplicates;
 
-        /** @param memory gets an upper bound of the size of each part of the compiled script, before it is allocated */
-        Builder(LongConsumer memory) {
+        /**
+         * @param memory gets an upper bound of the size of each part of the compiled script, before it is allocated
+         * @param steps likewise gets the steps that compiling it takes
+         */
+        Builder(LongConsumer memory, LongConsumer steps) {
             this.memory = memory;
+            this.steps = steps;
         }
 
         void addMemory(long sizeBytes) {
             memory.accept(sizeBytes);
             memoryBytes += sizeBytes;
+            addSteps(sizeBytes / Evaluation.COMPILED_BYTES_PER_STEP);
+        }
+
+        void addSteps(long extraCount) {
+            steps.accept(extraCount);
+            stepCount += extraCount;
+        }
+
+        long getStepCount() {
+            return stepCount;
         }
 
         long getMemoryBytes() {

@@ -42,6 +42,9 @@ public final class SieveScript {
     /** Applies only to a new script, because a stored one must always compile. */
     public static final int MAX_COMPILED_BYTES = 64 << 20;
 
+    /** Limits the time that a new script takes to compile, in the steps of {@link UserScript#MAX_STEP_COUNT}. */
+    public static final long MAX_COMPILE_STEP_COUNT = 50_000_000;
+
     private static final int MEMORY_PER_SOURCE_CHARACTER = 64;
 
     private final List<Command> commands;
@@ -85,13 +88,14 @@ public final class SieveScript {
     }
 
     static ScanPlan.Builder startPlan(String source, LongConsumer memory) {
-        ScanPlan.Builder plan = new ScanPlan.Builder(memory);
+        ScanPlan.Builder plan = new ScanPlan.Builder(memory, _ -> {});
         plan.addMemory(estimateSyntaxBytes(source));
         return plan;
     }
 
     /**
-     * Like {@link #compile}, for a script that a request brings: it must also fit {@link #MAX_COMPILED_BYTES}.
+     * Like {@link #compile}, for a script that a request brings: it must also fit {@link #MAX_COMPILED_BYTES} and
+     * {@link #MAX_COMPILE_STEP_COUNT}.
      *
      * @param memory gets an upper bound of the size of each part of the result before it is allocated, and may throw
      */
@@ -110,16 +114,38 @@ public final class SieveScript {
 
     static <T> T compileWithinLimit(String source, Dialect dialect, LongConsumer memory, Compiler<T> compiler)
             throws SieveSyntaxException {
+        return compileWithinLimit(source, dialect, memory, _ -> {}, MAX_COMPILE_STEP_COUNT, compiler);
+    }
+
+    static <T> T compileWithinLimit(
+            String source,
+            Dialect dialect,
+            LongConsumer memory,
+            LongConsumer steps,
+            long maxStepCount,
+            Compiler<T> compiler)
+            throws SieveSyntaxException {
         TokenReader reader = openReader(source, dialect);
-        long[] compiledBytes = {0};
-        ScanPlan.Builder plan = new ScanPlan.Builder(sizeBytes -> {
-            compiledBytes[0] += sizeBytes;
-            if (compiledBytes[0] > MAX_COMPILED_BYTES) {
-                throw new IllegalArgumentException("the compiled script exceeds " + (MAX_COMPILED_BYTES >> 20)
-                        + " MiB; use fewer counted repetitions in :regex keys, and :is for long lists");
+        long[] stepCount = {0};
+        LongConsumer limitedSteps = extraCount -> {
+            stepCount[0] += extraCount;
+            if (stepCount[0] > maxStepCount) {
+                throw new IllegalArgumentException("compiling the script takes more than " + maxStepCount
+                        + " steps; use shorter :regex keys, and narrower character ranges in them");
             }
-            memory.accept(sizeBytes);
-        });
+            steps.accept(extraCount);
+        };
+        long[] compiledBytes = {0};
+        ScanPlan.Builder plan = new ScanPlan.Builder(
+                sizeBytes -> {
+                    compiledBytes[0] += sizeBytes;
+                    if (compiledBytes[0] > MAX_COMPILED_BYTES) {
+                        throw new IllegalArgumentException("the compiled script exceeds " + (MAX_COMPILED_BYTES >> 20)
+                                + " MiB; use fewer counted repetitions in :regex keys, and :is for long lists");
+                    }
+                    memory.accept(sizeBytes);
+                },
+                limitedSteps);
         plan.markNewScript();
         try {
             plan.addMemory(estimateSyntaxBytes(source));
@@ -232,7 +258,7 @@ public final class SieveScript {
      * makes it throw, but exceptions from the callbacks of {@code input} propagate.
      */
     public List<SieveTarget> evaluate(SieveInput input) {
-        return evaluate(input, _ -> {});
+        return evaluate(input, _ -> {}, null);
     }
 
     /**
@@ -240,10 +266,12 @@ public final class SieveScript {
      *
      * @param memory gets an upper bound of each allocation whose size the email or a key decides before it is made, and
      *     each release as a negative size. Its exceptions propagate.
+     * @param steps gets the steps (see {@link UserScript#MAX_STEP_COUNT}) of each part of the work, before any long one. Its
+     *     exceptions propagate.
      */
-    public List<SieveTarget> evaluate(SieveInput input, LongConsumer memory) {
-        return new Evaluation(plan, input, version, memory, null)
-                .computeResult(commands)
+    public List<SieveTarget> evaluate(SieveInput input, LongConsumer memory, @Nullable LongConsumer steps) {
+        return new Evaluation(plan, input, version, memory, steps, null)
+                .computeResult(commands, 0)
                 .targets();
     }
 }

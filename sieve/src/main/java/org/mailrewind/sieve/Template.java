@@ -3,13 +3,18 @@ package org.mailrewind.sieve;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A string argument, in which each {@code ${name}} stands for a variable (RFC 5229 section 3). Immutable. */
 final class Template {
+    /** Covers the slowest use of an expansion, such as quoting it or parsing it as flags. */
+    static final int STEPS_PER_CHARACTER = 8;
+
+    /** The expansion and its copies, or the names of one-letter flags. */
+    private static final int MEMORY_PER_CHARACTER = 32;
+
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{(?:([A-Za-z_]\\w*+)|0*(\\d{1,9}))}");
 
     private static final Pattern REFERENCE_WITH_NAMESPACE =
@@ -45,7 +50,9 @@ final class Template {
             List<Template> templates, Token location, Function<List<String>, T> parser) throws SieveSyntaxException {
         if (areConstant(templates)) {
             try {
-                T constant = parser.apply(expandAll(templates, new Variables(Map.of())));
+                T constant = parser.apply(templates.stream()
+                        .map(template -> template.parts.getFirst())
+                        .toList());
                 return _ -> constant;
             } catch (IllegalArgumentException e) {
                 throw location.createError(String.valueOf(e.getMessage()));
@@ -53,7 +60,16 @@ final class Template {
         }
         return evaluation -> {
             try {
-                return parser.apply(expandAll(templates, evaluation.getVariables()));
+                List<String> expansions = expandAll(templates, evaluation.getVariables());
+                long characterCount = 0;
+                for (String expansion : expansions) {
+                    characterCount += expansion.length();
+                }
+                evaluation.addSteps(STEPS_PER_CHARACTER * characterCount);
+                evaluation.addMemory(MEMORY_PER_CHARACTER * characterCount);
+                T result = parser.apply(expansions);
+                evaluation.addMemory(-MEMORY_PER_CHARACTER * characterCount);
+                return result;
             } catch (IllegalArgumentException e) {
                 throw new SieveRuntimeException(e);
             }

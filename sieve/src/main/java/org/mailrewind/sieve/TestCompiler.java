@@ -110,8 +110,7 @@ final class TestCompiler {
         Function<Evaluation, List<String>> folders = reader.bindParser(
                 reader.readStringList("a folder name in quotes"),
                 names -> names.stream().map(namespace::translateName).toList());
-        return evaluation -> folders.apply(evaluation).stream()
-                .allMatch(evaluation.getInput().folderExists());
+        return evaluation -> folders.apply(evaluation).stream().allMatch(evaluation::testFolder);
     }
 
     private Condition compileHeader(Token name) throws SieveSyntaxException {
@@ -209,7 +208,7 @@ final class TestCompiler {
         if (reader.isAtStringList()) {
             for (Token token : keys) {
                 String variable = reader.declareVariable(token);
-                flagSets.add(evaluation -> evaluation.getVariables().getFlags(variable));
+                flagSets.add(evaluation -> evaluation.getVariableFlags(variable));
             }
             keys = reader.readStringList("a flag in quotes");
         } else {
@@ -330,6 +329,7 @@ final class TestCompiler {
             boolean captures)
             throws SieveSyntaxException {
         for (Token key : keys) {
+            plan.addSteps(KeyMatcher.countCompileSteps(options, key.text()));
             if (plan.isNewScript()
                     && options.getMatchType() == MatchType.REGEX
                     && RegexPattern.hasAngleBracketEscape(key.text())) {
@@ -346,10 +346,15 @@ final class TestCompiler {
         }
         Function<Evaluation, List<String>> texts = reader.bindParser(keys, keySplitter);
         return evaluation -> {
+            List<String> expandedKeys = texts.apply(evaluation);
+            expandedKeys.forEach(key -> evaluation.addSteps(KeyMatcher.countCompileSteps(options, key)));
             long startBytes = evaluation.getMemoryBytes();
             KeyMatcher matcher;
             try {
-                matcher = KeyMatcher.create(options, texts.apply(evaluation), captures, false, evaluation::addMemory);
+                matcher = KeyMatcher.create(options, expandedKeys, captures, false, sizeBytes -> {
+                    evaluation.addSteps(sizeBytes / Evaluation.COMPILED_BYTES_PER_STEP);
+                    evaluation.addMemory(sizeBytes);
+                });
             } catch (IllegalArgumentException e) {
                 throw new SieveRuntimeException(e);
             }

@@ -22,7 +22,7 @@ final class TextSummarizer implements TextSummary.Factory {
 
     TextSummarizer(List<TextQuery.Key> keys) {
         this.keys = keys;
-        ScanPlan.Builder builder = new ScanPlan.Builder(_ -> {});
+        ScanPlan.Builder builder = new ScanPlan.Builder(_ -> {}, _ -> {});
         sourceId = builder.addSource(new BodySource.Text());
         searches = keys.stream()
                 .map(key -> builder.addSubstringTest(
@@ -41,7 +41,7 @@ final class TextSummarizer implements TextSummary.Factory {
     @Override
     public TextSummary summarizeEmail(EmailSource email, long sizeBytes, LongConsumer memory) {
         SieveInput input = new SieveInput("", "", sizeBytes, ByteBuffer.allocate(0), email, _ -> false);
-        Evaluation evaluation = new Evaluation(plan, input, DecodingVersion.LATEST, memory, null);
+        Evaluation evaluation = new Evaluation(plan, input, DecodingVersion.LATEST, memory, null, null);
         BitSet matchedKeys = new BitSet();
         for (int index = 0; index < searches.size(); index++) {
             matchedKeys.set(index, searches.get(index).holds(evaluation));

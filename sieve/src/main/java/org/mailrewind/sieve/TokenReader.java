@@ -16,16 +16,22 @@ final class TokenReader {
     private final Dialect dialect;
     private final Set<String> extensions = new HashSet<>();
     private final Set<String> variableNames = new HashSet<>();
+    private final int sourceLength;
     private Token next;
 
     TokenReader(String source, Dialect dialect) throws SieveSyntaxException {
         this.dialect = dialect;
+        sourceLength = source.length();
         lexer = new Lexer(source);
         next = lexer.readToken();
     }
 
     Dialect getDialect() {
         return dialect;
+    }
+
+    int getSourceLength() {
+        return sourceLength;
     }
 
     Token peek() {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.FeatureLevel;
 
 /**
  * A mailbox's compiled Sieve script. Unlike the site filter, a {@link SieveScript}, it can ask for outgoing mail, read the
@@ -22,17 +23,37 @@ public final class UserScript {
 
     /**
      * Limits the run time without a clock, so that a replay gets the same result. A search takes one step for each byte of a value,
-     * and a {@code :regex} key that many for each of its instructions.
+     * and a {@code :regex} key that many for each of its instructions. Other work counts a step for about every 20 ns.
      */
-    public static final long MAX_MATCH_STEP_COUNT = 500_000_000;
+    public static final long MAX_STEP_COUNT = 500_000_000;
+
+    /** A run may allocate this much, or {@link #RUN_MEMORY_PER_EMAIL_BYTE} times the email's size if that is more. */
+    public static final long MIN_RUN_MEMORY_BYTES = 32 << 20;
+
+    public static final int RUN_MEMORY_PER_EMAIL_BYTE = 6;
+
+    /** The names that one run may test with {@code mailboxexists}. */
+    public static final int MAX_FOLDER_TEST_COUNT = 1024;
+
+    public static final int MAX_DUPLICATE_TEST_COUNT = 256;
+
+    /** Bounds what a run adds to the delivery's log command. */
+    public static final int MAX_RESULT_CHARACTERS = 256 * 1024;
 
     /**
      * What a run observes besides its {@link SieveInput}.
      *
      * @param timeMs the delivery's logged time, which {@code currentdate} reads
+     * @param level the shard's level at the delivery, which selects the limits and the semantics
+     * @param name that of the script which the run starts with, or empty if it is none of {@code scripts}
      * @param scripts returns the mailbox's script with a name, or null if it has none
      */
-    public record Context(long timeMs, DecodingVersion version, Function<String, @Nullable UserScript> scripts) {}
+    public record Context(
+            long timeMs,
+            DecodingVersion version,
+            FeatureLevel level,
+            String name,
+            Function<String, @Nullable UserScript> scripts) {}
 
     private final List<Command> commands;
     private final ScanPlan plan;
@@ -40,6 +61,8 @@ public final class UserScript {
     private final boolean sendsMail;
     private final boolean readsTime;
     private final long sizeBytes;
+    private final long compileStepCount;
+    private final int sourceLength;
 
     private UserScript(TokenReader reader, ScanPlan.Builder builder) throws SieveSyntaxException {
         CommandCompiler compiler = new CommandCompiler(reader, new TestCompiler(reader, builder));
@@ -49,6 +72,8 @@ public final class UserScript {
         sendsMail = compiler.hasOutboundAction();
         readsTime = reader.hasExtension("date");
         sizeBytes = builder.getMemoryBytes();
+        compileStepCount = builder.getStepCount();
+        sourceLength = reader.getSourceLength();
     }
 
     /** Compiles a script that has been accepted before. */
@@ -64,6 +89,18 @@ public final class UserScript {
     public static UserScript compileNew(String source, boolean hasRelay, LongConsumer memory)
             throws SieveSyntaxException {
         return SieveScript.compileWithinLimit(source, Dialect.forUser(hasRelay), memory, UserScript::new);
+    }
+
+    /**
+     * Compiles a stored script within the limits of {@code level}.
+     *
+     * @param steps gets the steps of each part of the work before it is done, and may throw
+     */
+    public static UserScript compileStored(String source, FeatureLevel level, LongConsumer memory, LongConsumer steps)
+            throws SieveSyntaxException {
+        long maxStepCount =
+                level.isAtLeast(FeatureLevel.RELEASE_0_5) ? SieveScript.MAX_COMPILE_STEP_COUNT : Long.MAX_VALUE;
+        return SieveScript.compileWithinLimit(source, Dialect.USER, memory, steps, maxStepCount, UserScript::new);
     }
 
     /** Returns the names that {@code require} accepts. */
@@ -109,21 +146,32 @@ public final class UserScript {
         return sizeBytes;
     }
 
+    /** See {@link SieveScript#MAX_COMPILE_STEP_COUNT}. */
+    public long getCompileStepCount() {
+        return compileStepCount;
+    }
+
     /**
      * Runs the script. No email makes it throw, but exceptions from the callbacks propagate.
      *
      * @param input has no {@link SieveInput#bodyTests}, because included scripts would share their indexes
-     * @param memory as in {@link SieveScript#evaluate(SieveInput, LongConsumer)}
+     * @param memory like {@code steps}, as in {@link SieveScript#evaluate(SieveInput, LongConsumer, LongConsumer)}
      */
-    public ScriptResult evaluate(SieveInput input, Context context, LongConsumer memory) {
+    public ScriptResult evaluate(SieveInput input, Context context, LongConsumer memory, LongConsumer steps) {
         if (input.bodyTests() != null) {
             throw new IllegalArgumentException("input.bodyTests must be null for a user's script");
         }
-        return new Evaluation(plan, input, context.version(), memory, new UserRun(context)).computeResult(commands);
+        UserRun run = new UserRun(context, input.sizeBytes(), memory);
+        return new Evaluation(plan, input, context.version(), run::addMemory, steps, run)
+                .computeResult(commands, sourceLength);
     }
 
     List<Command> getCommands() {
         return commands;
+    }
+
+    int getSourceLength() {
+        return sourceLength;
     }
 
     ScanPlan getPlan() {

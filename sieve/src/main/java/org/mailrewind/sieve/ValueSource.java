@@ -21,9 +21,11 @@ interface ValueSource {
     record HeaderText(int slot) implements ValueSource {
         @Override
         public ByteRange[] extractValues(Evaluation evaluation) {
+            evaluation.addSlotSteps(slot);
             ByteRange[] values = evaluation.getHeaders().decodeValues(slot, evaluation.getVersion());
             for (int index = 0; index < values.length; index++) {
                 values[index] = evaluation.trimDecodedValue(values[index]);
+                evaluation.addFieldMemory(values[index]);
             }
             return values;
         }
@@ -36,6 +38,7 @@ interface ValueSource {
             if (evaluation.getHeaders().getFieldCount(slot) == 0) {
                 return toArray(null);
             }
+            evaluation.addSlotSteps(slot);
             ByteRange address = evaluation.getHeaders().findPlainAddress(slot);
             if (address == null) {
                 List<ByteRange> values = new ArrayList<>();

@@ -5,29 +5,45 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.mailrewind.model.proto.FlagSet;
 
 /** The named variables and the match variables of one evaluation (RFC 5229). An unset variable is empty. */
 final class Variables {
     static final String GLOBAL_PREFIX = "global.";
 
+    private static final int VARIABLE_OVERHEAD_BYTES = 128;
+
     private final Map<String, String> valuesByName = new HashMap<>();
     private final Map<String, String> globalValues;
+    private final LongConsumer localMemory;
+    private final LongConsumer globalMemory;
     private Set<String> globalNames = Set.of();
     private List<String> captures = List.of();
 
-    /** @param globalValues shared with the other scripts of the run (RFC 6609 3.4) */
-    Variables(Map<String, String> globalValues) {
+    /**
+     * @param globalValues shared with the other scripts of the run (RFC 6609 3.4)
+     * @param localMemory gets the changes in size of the other variables, which end with this script
+     */
+    Variables(Map<String, String> globalValues, LongConsumer localMemory, LongConsumer globalMemory) {
         this.globalValues = globalValues;
+        this.localMemory = localMemory;
+        this.globalMemory = globalMemory;
     }
 
     void declareGlobals(List<String> names) {
-        globalNames = new HashSet<>(globalNames);
+        if (globalNames.isEmpty()) {
+            globalNames = new HashSet<>();
+        }
         globalNames.addAll(names);
     }
 
     private Map<String, String> getScope(String name) {
-        return name.startsWith(GLOBAL_PREFIX) || globalNames.contains(name) ? globalValues : valuesByName;
+        return isGlobal(name) ? globalValues : valuesByName;
+    }
+
+    private boolean isGlobal(String name) {
+        return name.startsWith(GLOBAL_PREFIX) || globalNames.contains(name);
     }
 
     private static String removeNamespace(String name) {
@@ -52,11 +68,24 @@ final class Variables {
     }
 
     void setValue(String name, String value) {
-        getScope(name).put(removeNamespace(name), truncateValue(value));
+        String truncated = truncateValue(value);
+        String previous = getScope(name).put(removeNamespace(name), truncated);
+        (isGlobal(name) ? globalMemory : localMemory)
+                .accept(estimateSizeBytes(truncated) - (previous == null ? 0 : estimateSizeBytes(previous)));
     }
 
     void setCaptures(List<String> values) {
+        long previousBytes = estimateCaptureBytes();
         captures = values.stream().map(Variables::truncateValue).toList();
+        localMemory.accept(estimateCaptureBytes() - previousBytes);
+    }
+
+    private long estimateCaptureBytes() {
+        return captures.stream().mapToLong(Variables::estimateSizeBytes).sum();
+    }
+
+    private static long estimateSizeBytes(String value) {
+        return VARIABLE_OVERHEAD_BYTES + (long) Character.BYTES * value.length();
     }
 
     static String truncateValue(String value) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.FeatureLevel;
 
 class FolderReferencesTest {
     private static final String SCRIPT = """
@@ -45,7 +46,11 @@ class FolderReferencesTest {
         SieveInput input = new SieveInput("", "", 0, email, () -> email, name -> name.matches("INBOX|a/b|c/d"));
 
         ScriptResult result = UserScript.compile(translateScript(SCRIPT))
-                .evaluate(input, new UserScript.Context(0, DecodingVersion.LATEST, _ -> null), _ -> {});
+                .evaluate(
+                        input,
+                        new UserScript.Context(0, DecodingVersion.LATEST, FeatureLevel.LATEST, "", _ -> null),
+                        _ -> {},
+                        _ -> {});
 
         assertThat(result.targets()).extracting(SieveTarget::folder).containsExactly("a/b", "\"é\"/g", "c/d/h");
     }

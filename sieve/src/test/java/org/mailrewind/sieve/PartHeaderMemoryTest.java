@@ -18,7 +18,8 @@ class PartHeaderMemoryTest {
         SieveScript.compile("require \"body\"; if body :contains \"needle\" { discard; }")
                 .evaluate(
                         new SieveInput("", "", email.limit(), email.slice(0, header.length()), () -> email, _ -> true),
-                        usedBytes::addAndGet);
+                        usedBytes::addAndGet,
+                        null);
 
         assertThat(usedBytes.get()).isBetween((long) email.limit(), 2L * email.limit());
     }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.mime.DecodingVersion;
+import org.mailrewind.model.FeatureLevel;
 
 class UserScriptTest {
     static final String EMAIL = """
@@ -95,7 +96,11 @@ class UserScriptTest {
         }
         long timeMs = Instant.parse("2027-03-01T00:30:05Z").toEpochMilli();
         return UserScript.compileNew(completeScript(text), true, _ -> {})
-                .evaluate(input, new UserScript.Context(timeMs, DecodingVersion.LATEST, scripts::get), _ -> {});
+                .evaluate(
+                        input,
+                        new UserScript.Context(timeMs, DecodingVersion.LATEST, FeatureLevel.LATEST, "", scripts::get),
+                        _ -> {},
+                        _ -> {});
     }
 
     private static ScriptResult runScript(String text) throws SieveSyntaxException {

@@ -14,8 +14,7 @@ import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.model.MemoryBudget;
-import org.mailrewind.model.MemoryMeter;
+import org.mailrewind.sieve.ScriptChecker;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
@@ -107,18 +106,14 @@ final class Arguments {
         return source;
     }
 
-    interface ScriptCompiler<T> {
-        T compile(MemoryMeter memory) throws SieveSyntaxException;
-    }
-
     static SieveScript compileFilter(String source) {
         return compileScript(memory -> SieveScript.compileNew(source, memory));
     }
 
     /** The caller must not keep the result, whose memory is no longer reserved. */
-    static <T> T compileScript(ScriptCompiler<T> compiler) {
-        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
-            return compiler.compile(new MemoryMeter(memory));
+    static <T> T compileScript(ScriptChecker.Check<T> compiler) {
+        try {
+            return ScriptChecker.runCheck(Arguments.class, compiler);
         } catch (SieveSyntaxException e) {
             throw describeSyntaxError(e);
         }
@@ -141,8 +136,8 @@ final class Arguments {
         if (source.length() > MAX_CONDITION_LENGTH) {
             throw ApiException.invalid("rescan_if must not exceed " + MAX_CONDITION_LENGTH + " characters");
         }
-        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(Arguments.class)) {
-            SieveScript.compileNewTest(source, new MemoryMeter(memory));
+        try {
+            ScriptChecker.runCheck(Arguments.class, memory -> SieveScript.compileNewTest(source, memory));
             return source;
         } catch (SieveSyntaxException e) {
             throw ApiException.invalid(

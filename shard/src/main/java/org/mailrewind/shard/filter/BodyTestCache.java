@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Function;
-import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.sieve.BodyTestResults;
 
 /**
@@ -19,10 +18,8 @@ public final class BodyTestCache {
 
     private final SequencedMap<ByteString, BodyTestResults> resultsByFingerprint = new LinkedHashMap<>(16, 0.75f, true);
 
-    /** Calls {@code filter} with the results that are known for the email of {@code deliver}. */
-    public <T> T runFilter(DeliverEmail deliver, Function<BodyTestResults, T> filter) {
-        ByteString stableFingerprint = deliver.getIdentity().getStableFingerprint();
-        ByteString fingerprint = stableFingerprint.isEmpty() ? deliver.getFingerprint() : stableFingerprint;
+    /** Calls {@code filter} with the results that are known for the email with {@code fingerprint}. */
+    public <T> T runFilter(ByteString fingerprint, Function<BodyTestResults, T> filter) {
         BodyTestResults results = findOrCreate(fingerprint);
         long startNanos = System.nanoTime();
         T verdict = filter.apply(results);
@@ -38,8 +35,7 @@ public final class BodyTestCache {
     }
 
     private synchronized void putResults(ByteString fingerprint, BodyTestResults results) {
-        // The fingerprint may be a view of the whole request.
-        resultsByFingerprint.put(ByteString.copyFrom(fingerprint.asReadOnlyByteBuffer()), results);
+        resultsByFingerprint.put(fingerprint, results);
         int resultCount = resultsByFingerprint.values().stream()
                 .mapToInt(BodyTestResults::getResultCount)
                 .sum();

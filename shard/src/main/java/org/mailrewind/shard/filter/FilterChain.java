@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.EmailSource;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MemoryBudget;
@@ -76,6 +77,9 @@ public final class FilterChain {
                 input.timeMs(),
                 memory);
         if (result.error() != null) {
+            if (program.getLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+                input.duplicates().cancelTracking();
+            }
             return new Result(siteVerdict, List.of(), result.error());
         }
         Verdict verdict = replaceInboxTarget(siteVerdict, FilterEvaluator.toVerdict(result.targets()));

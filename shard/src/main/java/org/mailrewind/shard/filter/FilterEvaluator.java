@@ -24,7 +24,6 @@ import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
-import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveInput;
@@ -139,10 +138,12 @@ public final class FilterEvaluator {
             ByteBuffer fields = isLargeHeader
                     ? selectTestedFields(script, headerEditor.apply(readWholeHeader(header, email)))
                     : headerEditor.apply(header);
-            return fields == null
-                    ? fallback.get()
-                    : evaluateReserved(
-                            script, envelope, sizeBytes, fields, email, folderExists, duplicates, null, memory);
+            if (fields == null) {
+                return fallback.get();
+            }
+            SieveInput input = new SieveInput(
+                    envelope.getSender(), envelope.getRecipient(), sizeBytes, fields, email, folderExists, duplicates);
+            return toVerdict(script.evaluate(input, new MemoryMeter(memory), null));
         }
     }
 
@@ -179,29 +180,6 @@ public final class FilterEvaluator {
         return selected.size() > SieveScript.MAX_HEADER_BYTES ? null : ByteBuffer.wrap(selected.toByteArray());
     }
 
-    /** Like {@link #evaluate}, but never waits. {@code memory} is empty or from {@link #reserveMemory}, and may grow. */
-    public static Verdict evaluateReserved(
-            SieveScript script,
-            Envelope envelope,
-            int sizeBytes,
-            ByteBuffer header,
-            EmailSource email,
-            Predicate<String> folderExists,
-            DuplicateTracker duplicates,
-            @Nullable BodyTestResults bodyTests,
-            MemoryBudget.Reservation memory) {
-        SieveInput input = new SieveInput(
-                envelope.getSender(),
-                envelope.getRecipient(),
-                sizeBytes,
-                header,
-                email,
-                folderExists,
-                duplicates,
-                bodyTests);
-        return toVerdict(script.evaluate(input, new MemoryMeter(memory)));
-    }
-
     /** Blocks until there is memory to filter an email, as {@link #evaluate} does. */
     public static MemoryBudget.Reservation waitForMemory(int sizeBytes, boolean readsWholeEmail) {
         return sizeBytes <= EmailUploader.CHUNK_SIZE_BYTES || !readsWholeEmail
@@ -210,7 +188,7 @@ public final class FilterEvaluator {
                         .join();
     }
 
-    static Verdict toVerdict(List<SieveTarget> targets) {
+    public static Verdict toVerdict(List<SieveTarget> targets) {
         if (targets.isEmpty()) {
             return Verdict.getDefaultInstance();
         }

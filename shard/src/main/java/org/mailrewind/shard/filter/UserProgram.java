@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,37 +15,43 @@ import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.sieve.FilterCache;
+import org.mailrewind.sieve.ProgramLimits;
 import org.mailrewind.sieve.ScriptResult;
 import org.mailrewind.sieve.SieveInput;
+import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
 import org.mailrewind.store.ScriptTable;
-import org.mailrewind.store.StoredMailbox;
 
 /** A user's active script with the scripts that it includes, compiled and leased from the {@link FilterCache} until {@link #close}. */
 public final class UserProgram implements AutoCloseable {
-    private record Key(String source) {}
+    /** Below feature level 5 the scripts' total has no fixed limit. The other half of the cache is for site filters. */
+    private static final long MAX_LEGACY_BYTES =
+            Math.max(SieveScript.MAX_COMPILED_BYTES, FilterCache.PROCESS.getMaxSizeBytes() / 2);
 
+    private record Key(String source, boolean hasLevel5) {}
+
+    /** @param error the reason why {@code script} is null */
+    private record Compilation(@Nullable UserScript script, String error) {}
+
+    private final String name;
     private final FeatureLevel level;
-
-    /** An empty value stands for a source that does not compile. */
-    private final List<FilterCache.Lease<Optional<UserScript>>> leases = new ArrayList<>(1);
-
-    private final @Nullable UserScript mainScript;
+    private final boolean hasLevel5;
+    private final LongConsumer steps;
+    private final ProgramLimits limits;
+    private final List<FilterCache.Lease<Compilation>> leases = new ArrayList<>(1);
     private final Map<String, UserScript> includedScripts = new HashMap<>(0);
+    private final Compilation main;
 
     /** @param scripts resolves {@code include} */
-    private UserProgram(String source, ScriptSet scripts, ScriptTable table, FeatureLevel level) {
+    private UserProgram(
+            String name, String source, ScriptSet scripts, ScriptTable table, FeatureLevel level, LongConsumer steps) {
+        this.name = name;
         this.level = level;
-        try {
-            mainScript = findCompiled(source);
-            if (mainScript != null) {
-                addIncludedScripts(mainScript, scripts, table);
-            }
-        } catch (RuntimeException e) {
-            close();
-            throw e;
-        }
+        this.steps = steps;
+        hasLevel5 = level.isAtLeast(FeatureLevel.RELEASE_0_5);
+        limits = hasLevel5 ? new ProgramLimits() : new ProgramLimits(MAX_LEGACY_BYTES, Long.MAX_VALUE);
+        main = loadScripts(source, scripts, table);
     }
 
     /**
@@ -55,22 +60,34 @@ public final class UserProgram implements AutoCloseable {
      * @param level the shard's level at the delivery, which selects the limits and the semantics of the run
      */
     public static UserProgram loadSource(String source, ScriptSet scripts, ScriptTable table, FeatureLevel level) {
-        return new UserProgram(source, scripts, table, level);
+        return new UserProgram("", source, scripts, table, level, _ -> {});
     }
 
     /** Like {@link #loadSource}. Returns null if none of {@code scripts} is active. */
     public static @Nullable UserProgram loadActive(ScriptSet scripts, ScriptTable table, FeatureLevel level) {
-        ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
-        return active == null ? null : new UserProgram(table.readSource(active.getVersion()), scripts, table, level);
+        return loadActive(scripts, table, level, _ -> {});
     }
 
-    /** Returns the program of the live timeline, or null if there is none. */
-    public static @Nullable UserProgram loadCurrent(@Nullable StoredMailbox mailbox) {
-        if (mailbox == null) {
-            return null;
-        }
-        ScriptTable table = new ScriptTable(mailbox);
-        return loadActive(table.readCurrentSet(), table, mailbox.getShard().getFeatureLevel());
+    /**
+     * Returns the program of the live timeline, or null if there is none.
+     *
+     * @param steps gets the steps of loading and running it, and may throw
+     */
+    public static @Nullable UserProgram loadCurrent(ScriptTable table, FeatureLevel level, LongConsumer steps) {
+        return loadActive(table.readCurrentSet(), table, level, steps);
+    }
+
+    private static @Nullable UserProgram loadActive(
+            ScriptSet scripts, ScriptTable table, FeatureLevel level, LongConsumer steps) {
+        ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
+        return active == null
+                ? null
+                : new UserProgram(active.getName(), readSource(table, active, steps), scripts, table, level, steps);
+    }
+
+    private static String readSource(ScriptTable table, ScriptEntry entry, LongConsumer steps) {
+        steps.accept(entry.getSizeBytes() / Long.BYTES);
+        return table.readSource(entry.getVersion());
     }
 
     public FeatureLevel getLevel() {
@@ -91,15 +108,23 @@ public final class UserProgram implements AutoCloseable {
 
     /** The targets of a result with an error have no meaning. */
     ScriptResult evaluate(SieveInput input, long timeMs, MemoryBudget.Reservation memory) {
-        if (mainScript == null) {
-            return new ScriptResult(List.of(), List.of(), "the script does not compile");
+        if (main.script() == null) {
+            return new ScriptResult(List.of(), List.of(), main.error());
         }
         try {
-            return mainScript.evaluate(
-                    input,
-                    new UserScript.Context(timeMs, DecodingVersion.RELEASE_0_4, includedScripts::get),
-                    new MemoryMeter(memory));
+            return main.script()
+                    .evaluate(
+                            input,
+                            new UserScript.Context(
+                                    timeMs, DecodingVersion.RELEASE_0_4, level, name, includedScripts::get),
+                            new MemoryMeter(memory),
+                            steps);
         } catch (MemoryMeter.LimitExceededException e) {
+            // From level 5 the run has a fixed limit, so this heap is too small, and another node's verdict would
+            // differ.
+            if (hasLevel5) {
+                throw e;
+            }
             return new ScriptResult(List.of(), List.of(), String.valueOf(e.getMessage()));
         }
     }
@@ -110,33 +135,67 @@ public final class UserProgram implements AutoCloseable {
     }
 
     private boolean hasScript(Predicate<UserScript> predicate) {
-        return mainScript != null
-                && (predicate.test(mainScript)
+        return main.script() != null
+                && (predicate.test(main.script())
                         || includedScripts.values().stream().anyMatch(predicate));
     }
 
-    private void addIncludedScripts(UserScript script, ScriptSet scripts, ScriptTable table) {
-        for (String name : script.getIncludedNames()) {
-            ScriptEntry entry = includedScripts.containsKey(name) ? null : ScriptSets.findScript(scripts, name);
-            UserScript included = entry == null ? null : findCompiled(table.readSource(entry.getVersion()));
-            if (included != null) {
-                includedScripts.put(name, included);
-                addIncludedScripts(included, scripts, table);
+    /** Holds no lease unless the program can run. */
+    private Compilation loadScripts(String source, ScriptSet scripts, ScriptTable table) {
+        Compilation result = null;
+        try {
+            result = loadClosure(name, source, scripts, table);
+            return result;
+        } catch (ProgramLimits.ExceededException e) {
+            if (!hasLevel5) {
+                throw new MemoryMeter.LimitExceededException(MAX_LEGACY_BYTES);
+            }
+            return new Compilation(null, String.valueOf(e.getMessage()));
+        } finally {
+            if (result == null || result.script() == null) {
+                includedScripts.clear();
+                close();
             }
         }
     }
 
-    private @Nullable UserScript findCompiled(String source) {
+    /** Below feature level 5, an included script that does not compile counts as missing. */
+    private Compilation loadClosure(String scriptName, String source, ScriptSet scripts, ScriptTable table) {
         leases.add(FilterCache.PROCESS.acquireProgram(
-                new Key(source), FilterCache.Origin.USER, memory -> compileScript(source, memory)));
-        return leases.getLast().get().orElse(null);
+                new Key(source, hasLevel5), FilterCache.Origin.USER, memory -> compileScript(source, memory)));
+        Compilation compilation = leases.getLast().get();
+        if (compilation.script() == null) {
+            return compilation;
+        }
+        limits.addScript(compilation.script());
+        if (!scriptName.isEmpty()) {
+            includedScripts.put(scriptName, compilation.script());
+        }
+        for (String includedName : compilation.script().getIncludedNames()) {
+            ScriptEntry entry =
+                    includedScripts.containsKey(includedName) ? null : ScriptSets.findScript(scripts, includedName);
+            Compilation included =
+                    entry == null ? null : loadClosure(includedName, readSource(table, entry, steps), scripts, table);
+            if (hasLevel5 && included != null && included.script() == null) {
+                return included;
+            }
+        }
+        return compilation;
     }
 
-    private static Optional<UserScript> compileScript(String source, LongConsumer memory) {
+    private Compilation compileScript(String source, LongConsumer memory) {
+        long[] sizeBytes = {0};
+        LongConsumer limitedMemory = extraBytes -> {
+            limits.checkSize(sizeBytes[0] + extraBytes);
+            memory.accept(extraBytes);
+            sizeBytes[0] += extraBytes;
+        };
         try {
-            return Optional.of(UserScript.compileNew(source, true, memory));
-        } catch (SieveSyntaxException _) {
-            return Optional.empty();
+            return new Compilation(UserScript.compileStored(source, level, limitedMemory, steps), "");
+        } catch (SieveSyntaxException e) {
+            // Only the cache's key remains.
+            memory.accept((long) Character.BYTES * source.length() - sizeBytes[0]);
+            return new Compilation(null, "a script does not compile: " + e.getMessage());
         }
     }
 }

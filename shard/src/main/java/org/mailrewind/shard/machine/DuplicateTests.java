@@ -42,6 +42,11 @@ public final class DuplicateTests implements DuplicateTracker {
         return duplicate;
     }
 
+    @Override
+    public void cancelTracking() {
+        trackedHashes.clear();
+    }
+
     /** Returns the hashes of the ids that the delivery tracks. */
     public Set<Long> getTrackedHashes() {
         return trackedHashes;

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.mime.EmailSource;
@@ -99,6 +100,13 @@ public final class IncomingEmail {
         return content.hasUploadId()
                 ? content.getSizeBytes()
                 : content.getData().size();
+    }
+
+    /** Returns the fingerprint that all attempts of a delivery have. It is a copy, because the field may be a view of the whole request. */
+    public static ByteString copyStableFingerprint(DeliverEmail deliver) {
+        ByteString stableFingerprint = deliver.getIdentity().getStableFingerprint();
+        return ByteString.copyFrom(
+                (stableFingerprint.isEmpty() ? deliver.getFingerprint() : stableFingerprint).asReadOnlyByteBuffer());
     }
 
     /** Returns the size of an email in the log, whose body may be packed. */

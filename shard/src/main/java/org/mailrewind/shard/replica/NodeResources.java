@@ -25,10 +25,10 @@ public final class NodeResources implements AutoCloseable {
     /** When the shards that this node leads have used up their rate for erasing from segment files. */
     public final AtomicLong nextErasureNanos = new AtomicLong(System.nanoTime());
 
-    /** Serves reads and runs the filter. */
+    /** Serves reads and runs the filters that finish quickly. */
     public final WorkerPool requestPool;
-    /** Runs body tests on uploaded emails, each of which can take seconds. */
-    public final WorkerPool largeEmailPool;
+
+    public final FilterScheduler filterScheduler;
 
     /** Serves operators' scans and maintenance, which must not delay clients. */
     public final WorkerPool scanPool;
@@ -60,8 +60,7 @@ public final class NodeResources implements AutoCloseable {
         int coreCount = Runtime.getRuntime().availableProcessors();
         engine = new StorageEngine(options.memoryBytes(), Math.clamp(coreCount / 2, 2, 8));
         requestPool = new WorkerPool("shard-request", Math.clamp(coreCount, 4, 32), MAX_QUEUED_REQUEST_COUNT);
-        largeEmailPool =
-                new WorkerPool("shard-large-email", Math.clamp(coreCount / 2, 2, 16), MAX_QUEUED_REQUEST_COUNT);
+        filterScheduler = new FilterScheduler(coreCount);
         scanPool = new WorkerPool("shard-scan", Math.clamp(coreCount / 2, 2, 8), MAX_QUEUED_SCAN_COUNT);
         long writeBudgetBytes = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
         availableWriteBytes = new AtomicLong(writeBudgetBytes);
@@ -88,7 +87,7 @@ public final class NodeResources implements AutoCloseable {
     @Override
     public void close() {
         requestPool.close();
-        largeEmailPool.close();
+        filterScheduler.close();
         scanPool.close();
         digestThread.close();
         checkpointPool.close();

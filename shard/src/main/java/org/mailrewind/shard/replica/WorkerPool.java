@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import org.mailrewind.client.FairQueue;
 import org.mailrewind.raft.RaftException;
@@ -19,8 +20,11 @@ public final class WorkerPool implements Executor, AutoCloseable {
     private volatile int taskCount;
 
     WorkerPool(String name, int threadCount, int maxQueuedTaskCount) {
-        this.threads = Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+        this(Thread.ofPlatform().name(name + "-", 1).daemon().factory(), threadCount, maxQueuedTaskCount);
+    }
+
+    WorkerPool(ThreadFactory factory, int threadCount, int maxQueuedTaskCount) {
+        this.threads = Executors.newFixedThreadPool(threadCount, factory);
         this.maxQueuedTaskCount = maxQueuedTaskCount;
     }
 

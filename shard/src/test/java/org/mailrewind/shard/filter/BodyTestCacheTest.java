@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.mime.EmailSource;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.sieve.SieveInput;
@@ -60,12 +59,9 @@ class BodyTestCacheTest {
             }
             return email;
         };
-        DeliverEmail deliver = DeliverEmail.newBuilder()
-                .setFingerprint(ByteString.copyFromUtf8(body))
-                .build();
         return cache
                 .runFilter(
-                        deliver,
+                        ByteString.copyFromUtf8(body),
                         results -> script.evaluate(new SieveInput(
                                 "",
                                 localPart + "@example.org",

@@ -1,0 +1,83 @@
+package org.mailrewind.shard.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.replica.FilterScheduler.DeliveryKey;
+
+/**
+ * The results of long filter runs whose emails have not been stored yet. The newest result always stays, which a cache
+ * that admits by frequency would not promise. Thread-safe.
+ */
+final class FilterResults {
+    /** Exceeds the retry intervals of mail servers, and bounds the age of the time that a script has read. */
+    private static final Duration LIFETIME = Duration.ofHours(24);
+
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
+    private static final int MAILBOX_SHARE_DIVISOR = 8;
+
+    /** Serialized, a result has a known size. */
+    private record Entry(ByteString result, long expiryNanos) {
+        long getSizeBytes() {
+            return (long) ENTRY_OVERHEAD_BYTES + result.size();
+        }
+    }
+
+    private final long capacityBytes;
+    private final SequencedMap<DeliveryKey, Entry> entriesByKey = new LinkedHashMap<>();
+    private final Object2LongOpenHashMap<MailboxId> bytesByMailbox = new Object2LongOpenHashMap<>();
+    private long totalBytes;
+
+    FilterResults(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    synchronized @Nullable MailboxCommand findResult(DeliveryKey key) {
+        Entry entry = entriesByKey.get(key);
+        try {
+            return entry == null || System.nanoTime() - entry.expiryNanos() > 0
+                    ? null
+                    : MailboxCommand.parseFrom(entry.result());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a cached filter result does not parse", e);
+        }
+    }
+
+    /** Evicts the oldest results, first those of the same mailbox if it exceeds its share. */
+    synchronized void putResult(DeliveryKey key, MailboxCommand result) {
+        removeResult(key);
+        Entry entry = new Entry(result.toByteString(), System.nanoTime() + LIFETIME.toNanos());
+        long maxEarlierBytes = Math.max(0, capacityBytes / MAILBOX_SHARE_DIVISOR - entry.getSizeBytes());
+        while (bytesByMailbox.getLong(key.mailbox()) > maxEarlierBytes) {
+            removeResult(entriesByKey.keySet().stream()
+                    .filter(earlier -> earlier.mailbox().equals(key.mailbox()))
+                    .findFirst()
+                    .orElseThrow());
+        }
+        while (!entriesByKey.isEmpty() && totalBytes + entry.getSizeBytes() > capacityBytes) {
+            removeResult(entriesByKey.firstEntry().getKey());
+        }
+        entriesByKey.put(key, entry);
+        addBytes(key.mailbox(), entry.getSizeBytes());
+    }
+
+    synchronized void removeResult(DeliveryKey key) {
+        Entry entry = entriesByKey.remove(key);
+        if (entry != null) {
+            addBytes(key.mailbox(), -entry.getSizeBytes());
+        }
+    }
+
+    private void addBytes(MailboxId mailbox, long deltaBytes) {
+        totalBytes += deltaBytes;
+        if (bytesByMailbox.addTo(mailbox, deltaBytes) + deltaBytes == 0) {
+            bytesByMailbox.removeLong(mailbox);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+package org.mailrewind.shard.replica;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.ShardClient;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.model.OwnerSequencer;
+import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.StepAllowance;
+import org.mailrewind.shard.machine.IncomingEmail;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.undo.pacing.BackgroundThreads;
+
+/**
+ * Keeps long filter runs off the threads that serve requests. A run starts there with a small allowance of steps. Beyond
+ * that it starts again on the filter pool, and beyond a larger one on low-priority threads. A mailbox has one run at a
+ * time on those two pools. Such a run outlasts its request, and the sender's retry gets its result. Thread-safe.
+ */
+public final class FilterScheduler implements AutoCloseable {
+    private static final Allowance SITE_FILTER_ALLOWANCE = new Allowance(1_000_000, 8);
+    private static final Allowance USER_SCRIPT_ALLOWANCE = new Allowance(100_000, 2);
+    private static final Allowance FILTER_POOL_ALLOWANCE = new Allowance(20_000_000, 8);
+
+    /** A user's script below this many steps is never counted, and never leaves the request pool. */
+    private static final long MIN_ALLOWED_STEP_COUNT = 10_000;
+
+    /** About a twentieth of a processor. */
+    private static final long MAX_REQUEST_POOL_STEPS_PER_SECOND = 2_500_000;
+
+    private static final int MAX_RUNS_PER_MAILBOX = 64;
+
+    /** A waiting request occupies its front-end's window, so those for a mailbox's further runs are refused at once. */
+    private static final int MAX_AWAITED_RUNS_PER_MAILBOX = 4;
+
+    private static final Duration MIN_WAIT = Duration.ofMillis(100);
+    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration WARNING_CPU_TIME_PER_MINUTE = Duration.ofSeconds(10);
+    private static final Duration WARNING_DURATION = Duration.ofMinutes(10);
+    private static final int MAX_WARNING_COUNT = 10;
+    private static final int MAX_COUNTED_MAILBOX_COUNT = 10_000;
+
+    /** Runs the site filter and the user's script. */
+    public interface Task {
+        /** Returns the fields of the delivery's command that the filters decide. */
+        MailboxCommand runFilters(StepAllowance steps, MemoryBudget.Reservation memory);
+    }
+
+    /** What all attempts of one delivery have in common. The state machine detects a change of a script or of the mailbox. */
+    public record DeliveryKey(MailboxId mailbox, String recipient, Object fingerprint, FeatureLevel level) {
+        public static DeliveryKey create(MailboxId mailbox, DeliverEmail deliver, FeatureLevel level) {
+            ByteString fingerprint = IncomingEmail.copyStableFingerprint(deliver);
+            return new DeliveryKey(
+                    mailbox,
+                    deliver.getEnvelope().getRecipient(),
+                    fingerprint.isEmpty() ? new Object() : fingerprint,
+                    level);
+        }
+    }
+
+    private record Allowance(long baseStepCount, int stepsPerEmailByte) {
+        StepAllowance create(int emailSizeBytes) {
+            return new StepAllowance(baseStepCount + (long) stepsPerEmailByte * emailSizeBytes);
+        }
+    }
+
+    /** @param waitDeadline until when a request waits for the result, or null if none does */
+    private record Run(
+            CompletableFuture<MailboxCommand> result,
+            @Nullable RequestDeadline waitDeadline) {}
+
+    private final WorkerPool filterPool;
+    private final WorkerPool slowFilterPool;
+    private final OwnerSequencer sequencer = new OwnerSequencer(MAX_RUNS_PER_MAILBOX);
+    private final Map<DeliveryKey, Run> runsByKey = new ConcurrentHashMap<>();
+    private final FilterResults results = new FilterResults(Runtime.getRuntime().maxMemory() / 128);
+    private final Cache<MailboxId, AtomicLong> requestPoolSteps =
+            createCache(Duration.ofSeconds(1), MAX_COUNTED_MAILBOX_COUNT);
+    private final Cache<MailboxId, AtomicLong> cpuNanos = createCache(Duration.ofMinutes(1), MAX_COUNTED_MAILBOX_COUNT);
+    private final Cache<MailboxId, String> slowAddresses = createCache(WARNING_DURATION, MAX_WARNING_COUNT);
+    private volatile boolean isClosed;
+
+    FilterScheduler(int coreCount) {
+        filterPool = new WorkerPool("shard-filter", Math.clamp(coreCount / 2, 2, 16), Integer.MAX_VALUE);
+        slowFilterPool = new WorkerPool(
+                BackgroundThreads.createFactory("shard-slow-filter-"),
+                Math.clamp(coreCount / 4, 2, 8),
+                Integer.MAX_VALUE);
+    }
+
+    private static <V> Cache<MailboxId, V> createCache(Duration lifetime, int maxSize) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterWrite(lifetime)
+                .maximumSize(maxSize)
+                .build();
+    }
+
+    /** Returns the steps that the site filter may take on the request pool. */
+    public StepAllowance createSiteAllowance(int emailSizeBytes) {
+        return SITE_FILTER_ALLOWANCE.create(emailSizeBytes);
+    }
+
+    /** Likewise for a user's script. Pass the result to {@link #recordUserSteps} afterwards. */
+    public StepAllowance createUserAllowance(MailboxId mailbox, int emailSizeBytes) {
+        AtomicLong recentSteps = requestPoolSteps.getIfPresent(mailbox);
+        return recentSteps != null && recentSteps.get() > MAX_REQUEST_POOL_STEPS_PER_SECOND
+                ? new StepAllowance(MIN_ALLOWED_STEP_COUNT)
+                : USER_SCRIPT_ALLOWANCE.create(emailSizeBytes);
+    }
+
+    public void recordUserSteps(MailboxId mailbox, StepAllowance steps) {
+        if (steps.getStepCount() > MIN_ALLOWED_STEP_COUNT) {
+            requestPoolSteps.get(mailbox, _ -> new AtomicLong()).addAndGet(steps.getStepCount());
+        }
+    }
+
+    /** Like {@link #startRun}, for a run that an earlier attempt has started. Returns null if there is none. */
+    public @Nullable CompletableFuture<MailboxCommand> findRun(DeliveryKey key) {
+        // A run stores its result before it leaves the map.
+        Run run = runsByKey.get(key);
+        if (run != null) {
+            return awaitResult(run);
+        }
+        MailboxCommand result = results.findResult(key);
+        return result == null ? null : CompletableFuture.completedFuture(result);
+    }
+
+    /** Queues {@code task}. The future fails with {@link OverloadedException} if the result would be too late for the request. */
+    public CompletableFuture<MailboxCommand> startRun(DeliveryKey key, MailboxRequest request, Task task) {
+        Run run = new Run(
+                new CompletableFuture<>(),
+                sequencer.countTasks(key.mailbox()) < MAX_AWAITED_RUNS_PER_MAILBOX
+                        ? RequestDeadline.after(
+                                ShardClient.getAnswerTimeout(request).dividedBy(2))
+                        : null);
+        Run concurrentRun = runsByKey.putIfAbsent(key, run);
+        if (concurrentRun != null) {
+            return awaitResult(concurrentRun);
+        }
+        MemoryBudget.Reservation requestMemory = MemoryBudget.PROCESS.openReservation(key.mailbox());
+        var _ = CompletableFuture.runAsync(() -> requestMemory.grow(request.getSerializedSize()), Runnable::run)
+                .thenCompose(_ -> sequencer.submitTask(key.mailbox(), () -> runOnPools(key.mailbox(), request, task)))
+                .whenComplete((result, failure) -> {
+                    requestMemory.close();
+                    if (failure == null) {
+                        results.putResult(key, result);
+                        runsByKey.remove(key);
+                        run.result().complete(result);
+                    } else {
+                        runsByKey.remove(key);
+                        run.result().completeExceptionally(failure);
+                    }
+                });
+        return awaitResult(run);
+    }
+
+    /** Call it once the state machine has accepted the result, or has found it outdated. */
+    public void removeResult(DeliveryKey key) {
+        results.removeResult(key);
+    }
+
+    private static CompletableFuture<MailboxCommand> awaitResult(Run run) {
+        long waitNanos = run.waitDeadline() == null
+                ? 0
+                : Math.max(
+                        MIN_WAIT.toNanos(),
+                        run.waitDeadline().getRemainingTime().toNanos());
+        return run.result()
+                .copy()
+                .orTimeout(waitNanos, TimeUnit.NANOSECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new OverloadedException("the email is still being filtered")
+                                : failure));
+    }
+
+    private CompletableFuture<MailboxCommand> runOnPools(MailboxId mailbox, MailboxRequest request, Task task) {
+        StepAllowance steps = FILTER_POOL_ALLOWANCE.create(
+                IncomingEmail.getSizeBytes(request.getDeliver().getContent()));
+        return runOnPool(filterPool, mailbox, request, task, steps).exceptionallyCompose(failure -> {
+            if (!StepAllowance.ExceededException.isCauseOf(failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            slowAddresses.put(mailbox, request.getAddress());
+            return runOnPool(slowFilterPool, mailbox, request, task, new StepAllowance(Long.MAX_VALUE));
+        });
+    }
+
+    /** An upload waits for its memory before it takes a thread, so that smaller emails pass it. */
+    private CompletableFuture<MailboxCommand> runOnPool(
+            WorkerPool pool, MailboxId mailbox, MailboxRequest request, Task task, StepAllowance steps) {
+        EmailContent content = request.getDeliver().getContent();
+        CompletableFuture<MemoryBudget.Reservation> reservation = content.hasUploadId()
+                ? FilterEvaluator.reserveMemory(mailbox, content.getSizeBytes(), MEMORY_TIMEOUT)
+                : CompletableFuture.completedFuture(MemoryBudget.PROCESS.openReservation(mailbox));
+        return reservation.thenCompose(memory -> CompletableFuture.supplyAsync(
+                        () -> runTask(mailbox, request.getAddress(), task, steps, memory), pool)
+                .whenComplete((_, _) -> memory.close()));
+    }
+
+    private MailboxCommand runTask(
+            MailboxId mailbox, String address, Task task, StepAllowance steps, MemoryBudget.Reservation memory) {
+        if (isClosed) {
+            throw new OverloadedException("the node is stopping");
+        }
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        try {
+            return task.runFilters(steps, memory);
+        } finally {
+            long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+            if (cpuNanos.get(mailbox, _ -> new AtomicLong()).addAndGet(usedNanos)
+                    > WARNING_CPU_TIME_PER_MINUTE.toNanos()) {
+                slowAddresses.put(mailbox, address);
+            }
+        }
+    }
+
+    /** Names the mailboxes whose filters have recently been slow. */
+    public List<String> listWarnings() {
+        return slowAddresses.asMap().values().stream()
+                .sorted()
+                .map(address -> "filtering the mail of " + address + " is slow, which delays that mailbox's deliveries;"
+                        + " look for :regex keys and long variables in `sieve get " + address
+                        + "` and in the site filter")
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        filterPool.close();
+        slowFilterPool.close();
+    }
+}

@@ -1,0 +1,133 @@
+package org.mailrewind.shard.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.OverloadedException;
+import org.mailrewind.shard.filter.StepAllowance;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.shard.replica.FilterScheduler.DeliveryKey;
+
+@Timeout(60)
+final class FilterSchedulerTest {
+    private static final MailboxCommand RESULT =
+            MailboxCommand.newBuilder().setFilterVersion(7).build();
+
+    private final FilterScheduler scheduler = new FilterScheduler(1);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final AtomicInteger startedCount = new AtomicInteger();
+
+    @AfterEach
+    void closeScheduler() {
+        release.complete(null);
+        scheduler.close();
+    }
+
+    @Test
+    void retryGetsTheResultOfARunThatOutlastedItsRequest() {
+        assertThatThrownBy(() -> startBlockedRun(1, "a", 0).join()).hasCauseInstanceOf(OverloadedException.class);
+        release.complete(null);
+
+        assertThat(awaitResult(createKey(1, "a"))).isEqualTo(RESULT);
+        assertThat(startedCount).hasValue(1);
+        assertThat(scheduler.findRun(createKey(1, "b"))).isNull();
+        scheduler.removeResult(createKey(1, "a"));
+        assertThat(scheduler.findRun(createKey(1, "a"))).isNull();
+    }
+
+    @Test
+    void oneMailboxTakesOneThread() {
+        for (int index = 0; index < 10; index++) {
+            var _ = startBlockedRun(1, "email" + index, 0);
+        }
+        var _ = scheduler.startRun(createKey(2, "a"), createRequest(2, "a"), (_, _) -> RESULT);
+
+        assertThat(awaitResult(createKey(2, "a"))).isEqualTo(RESULT);
+        assertThat(startedCount).hasValueLessThan(2);
+        assertThat(scheduler.listWarnings()).isEmpty();
+        release.complete(null);
+        assertThat(awaitResult(createKey(1, "email9"))).isEqualTo(RESULT);
+    }
+
+    @Test
+    void veryLongRunsLeaveTheFilterPoolAndAreReported() {
+        for (int mailbox = 1; mailbox <= 4; mailbox++) {
+            var _ = startBlockedRun(mailbox, "a", 400_000_000);
+        }
+        var _ = scheduler.startRun(createKey(5, "a"), createRequest(5, "a"), (_, _) -> RESULT);
+        assertThat(awaitResult(createKey(5, "a"))).isEqualTo(RESULT);
+
+        release.complete(null);
+        assertThat(awaitResult(createKey(1, "a"))).isEqualTo(RESULT);
+        assertThat(scheduler.listWarnings()).anyMatch(warning -> warning.contains("user1@example.org"));
+    }
+
+    @Test
+    void busyScriptLosesItsAllowanceOnTheRequestPool() {
+        MailboxId mailbox = new MailboxId(1);
+        assertThatThrownBy(() -> {
+                    while (!Thread.currentThread().isInterrupted()) {
+                        StepAllowance steps = scheduler.createUserAllowance(mailbox, 0);
+                        steps.accept(90_000);
+                        scheduler.recordUserSteps(mailbox, steps);
+                    }
+                })
+                .isInstanceOf(StepAllowance.ExceededException.class);
+    }
+
+    @Test
+    void oneMailboxDoesNotEvictTheResultsOfOthers() {
+        FilterResults results = new FilterResults(1 << 20);
+        results.putResult(createKey(2, "a"), RESULT);
+        for (int index = 0; index < 5000; index++) {
+            results.putResult(createKey(1, "email" + index), RESULT);
+        }
+
+        assertThat(results.findResult(createKey(2, "a"))).isEqualTo(RESULT);
+        assertThat(results.findResult(createKey(1, "email4999"))).isEqualTo(RESULT);
+        assertThat(results.findResult(createKey(1, "email0"))).isNull();
+    }
+
+    private CompletableFuture<MailboxCommand> startBlockedRun(int mailbox, String fingerprint, long stepCount) {
+        return scheduler.startRun(createKey(mailbox, fingerprint), createRequest(mailbox, fingerprint), (steps, _) -> {
+            steps.accept(stepCount);
+            startedCount.incrementAndGet();
+            release.join();
+            return RESULT;
+        });
+    }
+
+    private MailboxCommand awaitResult(DeliveryKey key) {
+        while (true) {
+            try {
+                return Objects.requireNonNull(scheduler.findRun(key)).join();
+            } catch (CompletionException e) {
+                assertThat(e).hasCauseInstanceOf(OverloadedException.class);
+            }
+        }
+    }
+
+    private static DeliveryKey createKey(int mailbox, String fingerprint) {
+        return DeliveryKey.create(
+                new MailboxId(mailbox), createRequest(mailbox, fingerprint).getDeliver(), FeatureLevel.LATEST);
+    }
+
+    private static MailboxRequest createRequest(int mailbox, String fingerprint) {
+        return MailboxRequest.newBuilder()
+                .setAddress("user" + mailbox + "@example.org")
+                .setDeliver(DeliverEmail.newBuilder().setFingerprint(ByteString.copyFromUtf8(fingerprint)))
+                .build();
+    }
+}

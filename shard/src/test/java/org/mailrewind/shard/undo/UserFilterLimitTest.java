@@ -1,0 +1,158 @@
+package org.mailrewind.shard.undo;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.UserFilterRun;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.sieve.UserScript;
+
+/** The limits of one delivery, across the scripts that it includes. */
+class UserFilterLimitTest extends UserFilterFixture {
+    private static final String FURTHER_EXTENSIONS = "require [\"regex\", \"variables\"];";
+    private static final String ARCHIVE = "fileinto \"Archive\";";
+    private static final String LONG_VARIABLE = "set \"a\" \"" + ".".repeat(4096) + "\";";
+
+    @Test
+    void includedScriptsShareTheLimitOnTheCompiledSize() {
+        for (int index = 0; index < 3; index++) {
+            String prefix = "\"" + index + "x";
+            putScript(
+                    "part" + index,
+                    "if header :regex \"Subject\" [" + repeat(80, key -> prefix + key + "(abcdefghij){300}\",")
+                            + "\"z\"] {}");
+        }
+        activateScript("include \"part0\"; include \"part1\";" + ARCHIVE);
+        deliverWithRetries("a");
+        activateScript("include \"part0\"; include \"part1\"; include \"part2\";" + ARCHIVE);
+        deliverWithRetries("b");
+
+        assertThat(listMessages()).containsExactly("Archive: a", "INBOX: b");
+        assertThat(readLastRun().getError()).contains("64 MiB");
+    }
+
+    @Test
+    void mailboxTestsAreLimitedAcrossIncludes() {
+        assertIncludesFail(repeat(20, index -> "if mailboxexists \"" + index + "\" {}"), "1024 'mailboxexists'");
+        assertIncludesFail(repeat(5, index -> "if duplicate :uniqueid \"" + index + "\" {}"), "256 'duplicate'");
+        assertIncludesFail(repeat(5, index -> "if mailboxexists \"" + "x".repeat(1000) + "\" {}"), "262144 characters");
+    }
+
+    @Test
+    void keywordsOfAllTargetsAreLimited() {
+        activateScript("addflag \"" + repeat(250, index -> index + "k".repeat(200) + " ") + "\";"
+                + repeat(8, index -> "fileinto :create \"F" + index + "\";"));
+        deliverWithRetries("a");
+
+        assertThat(listMessages()).containsExactly("INBOX: a");
+        assertThat(readLastRun().getError()).contains("262144 characters");
+    }
+
+    @Test
+    void runTimePatternsCountAsMemory() {
+        putScript(
+                "main",
+                "set \"r\" \"(abcdefghij){300}\"; if string :regex \"a\" [" + "\"${r}\",".repeat(100) + "\"a\"] {}"
+                        + ARCHIVE);
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("a");
+
+        assertThat(listMessages()).containsExactly("INBOX: a");
+        assertThat(readLastRun().getError()).contains("32 MiB of memory");
+    }
+
+    @Test
+    void expansionsCountAsSteps() {
+        assertIncludesFail(LONG_VARIABLE + ("set \"b\" \"" + "${a}".repeat(47) + "\";").repeat(6), "500000000 steps");
+    }
+
+    @Test
+    void includedScriptReleasesItsMemory() {
+        putScript("part", "if header :is \"X-Long\" \"x\" {}");
+        activateScript("include \"part\";".repeat(UserScript.MAX_INCLUDE_COUNT) + ARCHIVE);
+        deliverWithRetries("a", "X-Long: a\r\n".repeat(10_000) + "X-Long: b");
+
+        assertThat(listMessages()).containsExactly("Archive: a");
+    }
+
+    @Test
+    void failedRunTracksNoId() {
+        activateScript(
+                "if duplicate :uniqueid \"id\" { discard; } elsif header :is \"Subject\" \"a\" { include \"missing\"; }");
+        deliverWithRetries("a");
+        deliverWithRetries("b");
+        deliverWithRetries("c");
+
+        assertThat(listMessages()).containsExactly("INBOX: a", "INBOX: b");
+    }
+
+    @Test
+    void includeOnceSkipsTheActiveScript() {
+        putScript("part", "include :once \"main\";");
+        activateScript("include :once \"part\"; vacation \"Away\";" + ARCHIVE);
+        deliverWithRetries("a");
+
+        assertThat(listMessages()).containsExactly("Archive: a");
+    }
+
+    @Test
+    void deliveryBelowLevel5ReplaysWithItsOwnLimits() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        activateScript(repeat(UserScript.MAX_FOLDER_TEST_COUNT + 1, _ -> "if mailboxexists \"A\" {}") + ARCHIVE);
+        deliverWithRetries("old");
+        featureLevel = FeatureLevel.LATEST;
+        createSnapshot();
+        deliverWithRetries("new");
+        assertThat(listMessages()).containsExactly("Archive: old", "INBOX: new");
+
+        runUndo(createFilterRepair("fileinto :copy \"Drafts\";"));
+        assertThat(listMessages()).containsExactly("Archive: old", "Drafts: new", "Drafts: old", "INBOX: new");
+    }
+
+    private void assertIncludesFail(String commands, String expectedError) {
+        putScript("part", commands);
+        activateScript("include \"part\";".repeat(UserScript.MAX_INCLUDE_COUNT) + ARCHIVE);
+        deliverWithRetries(expectedError);
+
+        assertThat(listMessages()).contains("INBOX: " + expectedError);
+        assertThat(readLastRun().getError()).contains(expectedError);
+    }
+
+    private void putScript(String name, String commands) {
+        call(Requests.putScript(name, USER_EXTENSIONS + FURTHER_EXTENSIONS + commands, false));
+    }
+
+    /** A delivery is refused while its filter is running. */
+    private void deliverWithRetries(String subject, String... fields) {
+        waitUntil(() -> {
+            try {
+                deliverEmail(subject, fields);
+                return true;
+            } catch (CompletionException e) {
+                assertThat(((RefusedException) e.getCause()).getCode()).isEqualTo(FailureCode.FAILURE_CODE_OVERLOADED);
+                return false;
+            }
+        });
+    }
+
+    private UserFilterRun readLastRun() {
+        return readMailbox(
+                Requests.ADDRESS,
+                mailbox -> mailbox.getHistory()
+                        .find(mailbox.getVersion())
+                        .getVerb()
+                        .getDeliver()
+                        .getUserFilter());
+    }
+
+    private static String repeat(int count, IntFunction<String> element) {
+        return IntStream.range(0, count).mapToObj(element).collect(joining());
+    }
+}
