@@ -666,6 +666,15 @@ paths:
       summary: Start replaying a committed undo again. The result is in `verification`.
       parameters: [{$ref: "#/components/parameters/UndoId"}]
       responses: {"200": {$ref: "#/components/responses/Undo"}, default: {$ref: "#/components/responses/Error"}}
+  /api/v1/undo/release:
+    post:
+      summary: Let the history of a mailbox expire, although an undo has skipped it
+      requestBody: {required: true, content: {application/json: {schema: {required: [mailbox], properties: {mailbox: {type: string}}}}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {properties: {mailbox: {type: string}, released_undos: {type: integer, description: The number of undos that held its history}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/report:
     get:
       summary: What the cutover will change, or changed. With `mailbox`, the response is that mailbox's `changes.json` and its `unchanged` emails.
@@ -1012,6 +1021,10 @@ components:
         open_undos: {type: array, items: {type: string}, description: "The ids of all open undos, oldest first. Absent from `GET /undos`."}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
         skipped_mailboxes: {type: array, items: {type: string}}
+        shortened_mailboxes:
+          type: array
+          description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history
+          items: {properties: {address: {type: string}, error: {type: string}}}
         oversized_mailboxes:
           type: array
           description: Skipped without a request, because their replay exceeds a limit of size or memory
@@ -1052,6 +1065,10 @@ components:
         withdrawn_mail: {type: integer, description: The unsent mail that the commit takes out of the outbox}
         already_sent_mail: {type: integer, description: The sent mail that the repaired timeline would not have sent}
         skipped_mailboxes: {type: array, items: {type: string}}
+        shortened_mailboxes:
+          type: array
+          description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history
+          items: {properties: {address: {type: string}, error: {type: string}}}
         oversized_mailboxes:
           type: array
           description: Skipped without a request, because their replay exceeds a limit of size or memory

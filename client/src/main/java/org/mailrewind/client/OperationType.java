@@ -77,6 +77,7 @@ public enum OperationType {
             case ACTIVATE_FILTER,
                     CREATE_SNAPSHOT,
                     RESOLVE_POINT,
+                    RELEASE_HISTORY,
                     DIRECT_UNDO,
                     CREATE_MAILBOXES,
                     UPDATE_ACCOUNT,

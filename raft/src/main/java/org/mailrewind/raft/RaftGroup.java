@@ -48,6 +48,11 @@ public interface RaftGroup<A, R> {
         return Long.MAX_VALUE;
     }
 
+    /** Like {@link #getSpareDiskBytes}, above the whole reserve: what ordinary proposals can still use. */
+    default long getWritableDiskBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /**
      * Completes once the local state contains every entry committed before this call, so that a read made afterwards
      * is linearizable. Only the leader serves it. It uses no lease: concurrent calls share one quorum round trip.

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 
 /** What one shard replays for an open undo. It is immutable, and shared by the replays of all its mailboxes. */
 public final class ReplayPlan {
-    private final Map<Long, Repair> committedByUndo = new HashMap<>();
+    private final Map<Long, Repair> committedByUndo;
     private final Repair open;
     private final boolean isVerification;
     private final long startPosition;
@@ -21,6 +21,7 @@ public final class ReplayPlan {
      * @throws IllegalArgumentException if a needed repair reverts an undo that is not in {@code committed}
      */
     public ReplayPlan(List<Repair> committed, Repair open, boolean isVerification) {
+        committedByUndo = new HashMap<>();
         for (Repair repair : committed) {
             if (repair.undo() == open.undo()) {
                 throw new IllegalArgumentException("undo " + repair.undo() + " is both open and committed");
@@ -51,6 +52,22 @@ public final class ReplayPlan {
             }
         }
         startPosition = start;
+    }
+
+    private ReplayPlan(ReplayPlan plan, long startPosition) {
+        committedByUndo = plan.committedByUndo;
+        open = plan.open;
+        isVerification = plan.isVerification;
+        reasonStartPosition = plan.reasonStartPosition;
+        this.startPosition = startPosition;
+    }
+
+    /**
+     * Returns the plan of a mailbox whose history is complete only after {@code horizonPosition}. The shard's plan also covers
+     * the spans of other mailboxes' undos.
+     */
+    public ReplayPlan limitToHorizon(long horizonPosition) {
+        return horizonPosition <= startPosition ? this : new ReplayPlan(this, horizonPosition);
     }
 
     /**

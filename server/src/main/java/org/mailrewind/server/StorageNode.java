@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.AdminServer;
@@ -244,6 +245,11 @@ final class StorageNode {
         @Override
         public void prepareRecovery(ForceRecoverRequest request) {
             host.prepareRecovery(request.getGroup(), request.getIsComplete(), request.getPrecedingFilterVersion());
+        }
+
+        @Override
+        public void setExpiryPause(IntPredicate isPaused) {
+            host.setExpiryPause(isPaused);
         }
 
         @Override

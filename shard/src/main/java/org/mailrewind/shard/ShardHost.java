@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -282,6 +284,11 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
+    /** Makes each shard keep all of its history while {@code isPaused} holds for its number. */
+    public void setExpiryPause(IntPredicate isPaused) {
+        resources.isExpiryPaused = isPaused;
+    }
+
     /** Makes a shard refuse clients' and operators' writes as retryable, or ends that. Its replica need not run. */
     public void setWritesDeferred(int shard, boolean isDeferred) {
         var _ = isDeferred ? resources.deferringShards.add(shard) : resources.deferringShards.remove(shard);
@@ -406,6 +413,11 @@ public final class ShardHost implements AutoCloseable {
                         .handleLeaderCall(request.getPayload())
                         .thenApply(payload ->
                                 FollowerMessage.newBuilder().setPayload(payload).build());
+    }
+
+    /** For tests. */
+    ShardReplica getReplica(int shard) {
+        return Objects.requireNonNull(replicas.get(shard));
     }
 
     private <R> CompletableFuture<R> serve(

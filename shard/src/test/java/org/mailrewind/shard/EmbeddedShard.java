@@ -32,6 +32,7 @@ import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.shard.maintenance.PasswordHashWrapper;
 import org.mailrewind.shard.outbox.OutboxService;
 import org.mailrewind.shard.outbox.RelayOptions;
+import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.ShardUndo;
 
@@ -53,6 +54,11 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
         host = new ShardHost(
                 options, raftNode, network.newServer(ADDRESS), rpc, undoFactory, new SimpleMeterRegistry());
         host.startReplica(0, List.of(ADDRESS)).forceRecover().join();
+    }
+
+    /** Logs a command as the leader's own background work does, and waits until it has applied. */
+    public void submitCommand(Command.Builder command) {
+        host.getReplica(0).getProposer().submit(command).join();
     }
 
     /** Starts a leadership in a new epoch, as a lossy forced recovery does, and applies its gap if the feature level allows. */

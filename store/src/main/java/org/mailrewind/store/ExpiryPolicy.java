@@ -1,24 +1,41 @@
 package org.mailrewind.store;
 
 import java.time.Duration;
+import java.util.Map;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
 
 /**
- * Decides which rows nothing needs any more. What a rewind needs expires by the horizon, which pins hold back; the
- * rest expires by the retention clock.
- *
- * @param windowMs the configured retention window
+ * Decides which rows nothing needs any more. What a rewind needs expires by its mailbox's horizon, which pins hold back; the
+ * rest expires by the retention clock. An instance is valid until a horizon moves.
  */
-public record ExpiryPolicy(ShardReader shard, long windowMs) {
+public final class ExpiryPolicy {
     private static final long UPLOAD_TIMEOUT_MS = Duration.ofHours(1).toMillis();
     private static final long MIN_UPLOAD_TIMEOUT_MS = Duration.ofMinutes(1).toMillis();
 
+    private final ShardReader shard;
+    private final long windowMs;
+    private final Map<MailboxId, Horizon> mailboxHorizons;
+    private final long oldestHorizonMs;
+
+    /** @param windowMs the configured retention window */
+    ExpiryPolicy(ShardReader shard, long windowMs) {
+        this.shard = shard;
+        this.windowMs = windowMs;
+        mailboxHorizons = MailboxHorizons.listAll(shard);
+        oldestHorizonMs =
+                mailboxHorizons.values().stream().mapToLong(Horizon::timeMs).reduce(shard.getHorizonMs(), Math::min);
+    }
+
+    Horizon getHorizon(MailboxId id) {
+        return mailboxHorizons.getOrDefault(id, shard.getHorizon());
+    }
+
     /** Returns whether the mailbox is deleted at every point that an undo can rewind to. */
-    boolean isMailboxExpired(MailboxHead head) {
-        return head.deleted && head.deletionPosition <= shard.getHorizonPosition() && isSettled(head);
+    boolean isMailboxExpired(MailboxId id, MailboxHead head) {
+        return head.deleted && head.deletionPosition <= getHorizon(id).position() && isSettled(head);
     }
 
     /** While there is an overlay, a base row does not tell the whole truth. */
@@ -29,7 +46,7 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
     boolean isShardRowExpired(byte[] key) {
         long timeMs = new Decoder(key, 1).readOrdered();
         return switch (key[0]) {
-            case Keys.TIME -> timeMs < shard.getHorizonMs();
+            case Keys.TIME -> timeMs < oldestHorizonMs;
             case Keys.DELIVERY_COUNT, Keys.ACTIVITY -> timeMs + ShardReader.DELIVERY_BUCKET_MS <= shard.getHorizonMs();
             case Keys.SHARED_UPLOAD -> {
                 byte[] value = shard.rows.get(Family.META, key);
@@ -48,10 +65,12 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
     }
 
     boolean isMailboxRowExpired(MailboxHead head, Family family, byte[] key, byte[] value) {
-        if (isMailboxExpired(head)) {
+        MailboxId id = new MailboxId(new Decoder(key).readFixed());
+        if (isMailboxExpired(id, head)) {
             return true;
         }
-        long horizon = shard.getHorizonPosition();
+        Horizon mailboxHorizon = getHorizon(id);
+        long horizon = mailboxHorizon.position();
         if (family == Family.HISTORY) {
             return Keys.readPosition(key) <= horizon;
         }
@@ -63,17 +82,18 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
                                 && usage.releasePosition() <= horizon
                                 && (head.scriptPosition == 0 || !OutboxTable.hasQueuedEntry(shard.rows, key));
                     }
-                    case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY -> isRedirectExpired(value);
+                    case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY ->
+                        isRedirectExpired(value, mailboxHorizon);
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
                     // Imports have duplicate records too, and need them however short the window is.
                     case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->
                         isOlderThan(value, Math.max(shard.getDuplicateWindowMs(), DuplicateRecord.DEFAULT_WINDOW_MS));
                     case Keys.UPLOAD -> isUploadExpired(value);
-                    case Keys.OUTBOX_ENTRY -> OutboxTable.isExpired(value, shard);
+                    case Keys.OUTBOX_ENTRY -> OutboxTable.isExpired(value, shard, mailboxHorizon);
                     case Keys.VACATION_REPLY -> isOlderThan(value, 0);
                     case Keys.SCRIPT_SOURCE, Keys.SCRIPT_SET -> ScriptTable.isExpired(value, horizon);
                     case Keys.TRACKED_ID ->
-                        new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < shard.getHorizonMs();
+                        new Decoder(value).readVarint() + TrackedIdTable.LIFETIME_MS < mailboxHorizon.timeMs();
                     case Keys.RETURN_FOLDER -> isPendingReturnExpired(key, value);
                     case Keys.QUOTA_RESERVATIONS -> isOlderThan(value, QuotaReservations.TIMEOUT_MS);
                     case Keys.LAYOUT -> Keys.decode(key).readOrdered() <= horizon;
@@ -88,10 +108,10 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
      * A redirect has the time at which its stage began, which can be long before its cutover. The horizon crosses an undo
      * only whole, so it passes that time only when it has passed the cutover too.
      */
-    private boolean isRedirectExpired(byte[] value) {
+    private boolean isRedirectExpired(byte[] value, Horizon horizon) {
         return isOlderThan(value, windowMs)
                 && (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
-                        || new Decoder(value).readVarint() < shard.getHorizonMs());
+                        || new Decoder(value).readVarint() < horizon.timeMs());
     }
 
     /** The next notice replaces the last and repeats its records, so an undo's rows expire together, after its redirects. */
@@ -102,7 +122,7 @@ public record ExpiryPolicy(ShardReader shard, long windowMs) {
         MailboxId mailbox = new MailboxId(new Decoder(key).readFixed());
         byte[] status = shard.rows.get(
                 Family.STATE, Keys.of(mailbox, Keys.FOLLOW_UP, Keys.decode(key).readOrdered()));
-        return status == null || isRedirectExpired(status);
+        return status == null || isRedirectExpired(status, getHorizon(mailbox));
     }
 
     /** From feature level 4, the command that reclaims such a row first turns it into a guard. Until then it lasts as long as its email. */

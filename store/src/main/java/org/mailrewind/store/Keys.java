@@ -12,6 +12,7 @@ public final class Keys {
     static final char COPY_STAGE = 'K'; // mailbox id
     static final char LOST_CONTENT = 'L';
     static final char OUTBOX_QUEUE = 'O'; // milliseconds for a rejection or else zero, position, key of the entry
+    static final char MAILBOX_HORIZON = 'P'; // mailbox id
     static final char OUTBOX_SIZE = 'S';
     static final char ACTIVITY = 'W'; // bucket start, domain
     static final char ACCOUNT = 'a'; // mailbox id

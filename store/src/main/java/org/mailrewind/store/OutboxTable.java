@@ -126,11 +126,11 @@ public final class OutboxTable {
     }
 
     /** An entry is needed while an undo can reach its delivery, or the sender can repeat that. */
-    static boolean isExpired(byte[] value, ShardReader shard) {
+    static boolean isExpired(byte[] value, ShardReader shard, Horizon horizon) {
         OutboxEntry entry = decodeEntry(value);
         return entry.getState() != OutboxState.OUTBOX_STATE_QUEUED
-                && Math.max(entry.getQueuePosition(), entry.getWithdrawalPosition()) <= shard.getHorizonPosition()
-                && entry.getQueueTimeMs() + shard.getDuplicateWindowMs() < shard.getHorizonMs();
+                && Math.max(entry.getQueuePosition(), entry.getWithdrawalPosition()) <= horizon.position()
+                && entry.getQueueTimeMs() + shard.getDuplicateWindowMs() < horizon.timeMs();
     }
 
     static OutboxEntry decodeEntry(byte[] value) {

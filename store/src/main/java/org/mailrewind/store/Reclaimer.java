@@ -67,7 +67,7 @@ public final class Reclaimer {
     }
 
     private boolean markIfExpired(MailboxId id, MailboxHead head) {
-        if (!head.reclaimed && policy.isMailboxExpired(head)) {
+        if (!head.reclaimed && policy.isMailboxExpired(id, head)) {
             head.reclaimed = true;
             shard.counters.mailboxCount--;
             shard.putHead(id, head);

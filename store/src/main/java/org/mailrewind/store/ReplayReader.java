@@ -96,7 +96,7 @@ public final class ReplayReader implements AutoCloseable {
         history = new HistoryRange(mailbox.rows, mailbox.id, segments == null ? null : segments.files.getRecentVerbs());
     }
 
-    /** Visits the records after {@code position}, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
+    /** Visits the records after {@code position} and after the mailbox's horizon, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
         SummarizedEntry summarized = new SummarizedEntry();
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
@@ -118,10 +118,11 @@ public final class ReplayReader implements AutoCloseable {
                         after, last, (bytes, sizeBytes) -> visitRow(new ByteRange(bytes, 0, sizeBytes), visitor));
             }
         };
+        long startPosition = Math.max(position, mailbox.getHorizon().position());
         if (segments != null) {
-            segments.visitRange(mailbox.id, position, mailbox.getVersion(), rangeVisitor);
-        } else if (position < mailbox.getVersion()) {
-            rangeVisitor.visitGap(position, mailbox.getVersion());
+            segments.visitRange(mailbox.id, startPosition, mailbox.getVersion(), rangeVisitor);
+        } else if (startPosition < mailbox.getVersion()) {
+            rangeVisitor.visitGap(startPosition, mailbox.getVersion());
         }
     }
 

@@ -90,15 +90,16 @@ public final class RetentionSweep {
         if (head == null || next.getFirst().isAlias()) {
             return;
         }
-        boolean expired = policy.isMailboxExpired(head);
-        long historyEnd = expired ? -1 : shard.getHorizonPosition() + 1;
+        boolean expired = policy.isMailboxExpired(id, head);
+        long horizonPosition = policy.getHorizon(id).position();
+        long historyEnd = expired ? -1 : horizonPosition + 1;
         ranges.add(new Range(id, HISTORY, Keys.ofPosition(id, 0), Keys.ofPosition(id, historyEnd)));
         if (expired) {
             byte[] accountKey = Keys.of(Keys.ACCOUNT, id);
             ranges.add(new Range(id, STATE, Keys.of(id, Keys.FOLDER), Keys.of(id, Keys.LAST)));
             ranges.add(new Range(id, META, accountKey, Encoder.getPrefixEnd(accountKey)));
         } else if (ExpiryPolicy.isSettled(head)) {
-            byte[] emailEnd = Keys.of(id, Keys.EMAIL, shard.getHorizonPosition() + 1);
+            byte[] emailEnd = Keys.of(id, Keys.EMAIL, horizonPosition + 1);
             ranges.add(new Range(id, STATE, Keys.of(id, Keys.EMAIL), emailEnd));
             ranges.add(new Range(id, STATE, Keys.of(id, Keys.UID_REDIRECT), Keys.of(id, Keys.LAST)));
         }

@@ -7,7 +7,6 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +157,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return getCounters().horizonMs;
     }
 
+    /** Returns the horizon of every mailbox that has none {@linkplain MailboxHorizons of its own}. */
+    public Horizon getHorizon() {
+        return new Horizon(getHorizonPosition(), getHorizonMs());
+    }
+
     /** Returns the time by which rows expire. A jump of the wall clock does not move it. */
     public long getRetentionClockMs() {
         return getCounters().retentionClockMs;
@@ -276,7 +280,12 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
 
     /** Returns the earliest time, from the horizon on, that the verb at {@code position} precedes. */
     public long findTimeAfter(long position) {
-        long lowMs = getHorizonMs();
+        return findTimeAfter(position, getHorizonMs());
+    }
+
+    /** Like {@link #findTimeAfter(long)}, from a mailbox's horizon at {@code minTimeMs} on. */
+    public long findTimeAfter(long position, long minTimeMs) {
+        long lowMs = minTimeMs;
         long highMs = getTimeMs() + 1;
         while (lowMs < highMs) {
             long middleMs = lowMs + (highMs - lowMs) / 2;
@@ -289,33 +298,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return lowMs;
     }
 
-    /**
-     * Returns {@code timeMs}, or the earlier time at which a pin stops the horizon: just after the last verb before its
-     * span. The result is not after the present horizon if that cannot advance.
-     */
-    public long limitToPins(long timeMs) {
-        List<HistoryPin> pins = HistoryPin.listAll(rows);
-        pins.sort(Comparator.comparingLong(HistoryPin::from).reversed());
-        long limitMs = timeMs;
-        for (HistoryPin pin : pins) {
-            if (limitMs > getHorizonMs() && pin.contains(getPositionBefore(limitMs))) {
-                long startMs = findTimeAfter(pin.from());
-                // The span's first verb can share its millisecond with the last one before it.
-                limitMs = getPositionBefore(startMs) > pin.from() ? startMs - 1 : startMs;
-            }
-        }
-        return limitMs;
-    }
-
-    /** Returns the first position from {@code position} on that no pin contains, or {@link Long#MAX_VALUE}. */
-    public long findUnpinnedPosition(long position) {
-        List<HistoryPin> pins = HistoryPin.listAll(rows);
-        pins.sort(Comparator.comparingLong(HistoryPin::from));
-        long unpinned = position;
-        for (HistoryPin pin : pins) {
-            unpinned = pin.contains(unpinned) ? pin.to() : unpinned;
-        }
-        return unpinned;
+    public List<HistoryPin> listPins() {
+        return HistoryPin.listAll(rows);
     }
 
     private OptionalLong findFirstPosition(char tag, long from) {

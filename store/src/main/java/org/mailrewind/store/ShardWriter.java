@@ -126,6 +126,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters.indexedTimeMs = Math.min(counters.indexedTimeMs, correctedMs);
         counters.retentionClockMs = Math.min(counters.retentionClockMs, correctedMs);
         counters.horizonMs = Math.min(counters.horizonMs, correctedMs);
+        MailboxHorizons.limitTimes(this, correctedMs);
         return true;
     }
 
@@ -342,19 +343,12 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         buffer.delete(META, getExtensionKey(key));
     }
 
-    /**
-     * Keeps the retention horizon from moving to any position above {@code from} and below {@code to}, replacing the
-     * undo's earlier pin. {@link Long#MAX_VALUE} pins all history after {@code from}, and every time that resolves to {@code from}.
-     */
-    public void pinHistory(long undo, long from, long to) {
-        buffer.put(
-                META,
-                Keys.of(Keys.PIN, undo),
-                new Encoder().putVarint(from).putVarint(to).build());
+    public void pinHistory(HistoryPin pin) {
+        buffer.put(META, Keys.of(Keys.PIN, pin.id()), pin.encode());
     }
 
-    public void unpinHistory(long undo) {
-        buffer.delete(META, Keys.of(Keys.PIN, undo));
+    public void unpinHistory(long id) {
+        buffer.delete(META, Keys.of(Keys.PIN, id));
     }
 
     /**
@@ -365,27 +359,35 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters.retentionClockMs = Math.min(counters.timeMs, counters.retentionClockMs + elapsedMs);
         counters.overBudget = overBudget;
         long horizonMs = counters.retentionClockMs - windowMs;
-        if (horizonMs > counters.horizonMs && getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            horizonMs = limitToPins(horizonMs);
+        if (horizonMs <= counters.horizonMs) {
+            return;
+        }
+        Horizon previous = getHorizon();
+        PinLimits limits = PinLimits.forShard(this, getPositionBefore(horizonMs));
+        if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+            horizonMs = limits.limitTime(horizonMs);
         }
         if (horizonMs <= counters.horizonMs) {
             return;
         }
         long position = getPositionBefore(horizonMs);
         // A point before the shard's first verb stays valid, however early it is.
-        if (position > 0 && !isPinned(position)) {
+        if (position > 0 && !isPinned(position, limits)) {
             counters.horizonMs = horizonMs;
             counters.horizonPosition = position;
+            MailboxHorizons.followShard(this, previous);
         }
     }
 
-    private boolean isPinned(long position) {
-        for (HistoryPin pin : HistoryPin.listAll(buffer)) {
-            if (position > pin.from() && position < pin.to()) {
+    /** Also deletes the pins that every horizon has passed. */
+    private boolean isPinned(long position, PinLimits limits) {
+        long oldestPosition = MailboxHorizons.findOldest(this).position();
+        for (HistoryPin pin : listPins()) {
+            if (position > pin.from() && position < pin.to() && limits.pins().contains(pin)) {
                 return true;
             }
-            if (pin.to() <= counters.horizonPosition) {
-                unpinHistory(pin.undo());
+            if (pin.to() <= oldestPosition) {
+                unpinHistory(pin.id());
             }
         }
         return false;

@@ -26,6 +26,7 @@ public sealed class StoredMailbox permits MailboxWriter {
     public final MessageTable messages;
     public final EmailTable emails;
     public final HistoryTable history;
+    private @Nullable Horizon horizon;
 
     public StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
         this.reader = reader;
@@ -49,6 +50,14 @@ public sealed class StoredMailbox permits MailboxWriter {
     /** Returns the position of the mailbox's last verb, or zero. */
     public long getVersion() {
         return head.version;
+    }
+
+    /** Returns the point after which the history is complete. The sweep may not have deleted every earlier record yet. */
+    public Horizon getHorizon() {
+        if (horizon == null) {
+            horizon = MailboxHorizons.get(reader, id);
+        }
+        return horizon;
     }
 
     /** Returns the number of records in the history. */
@@ -119,7 +128,7 @@ public sealed class StoredMailbox permits MailboxWriter {
      * would outlast the import's cancellation.
      */
     public boolean isImportCancellable(EmailId id) {
-        HistoryRecord creation = id.value() > getShard().getHorizonPosition() ? history.findOutline(id.value()) : null;
+        HistoryRecord creation = id.value() > getHorizon().position() ? history.findOutline(id.value()) : null;
         return creation != null && creation.getVerb().hasAppend() && creation.getOperationId() != 0;
     }
 

@@ -89,6 +89,23 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         router.addAction("POST", "/undo/pause", request -> act(request, UndoAction.UNDO_ACTION_PAUSE));
         router.addAction("POST", "/undo/resume", request -> act(request, UndoAction.UNDO_ACTION_RESUME));
         router.addAction("POST", "/undo/verify", request -> act(request, UndoAction.UNDO_ACTION_VERIFY));
+        router.addAction("POST", "/undo/release", this::releaseHistory);
+    }
+
+    private JsonNode releaseHistory(Request request) throws InterruptedException {
+        String address = MailboxRoutes.resolveAddress(
+                backend, request.readFields("mailbox").getText("mailbox"));
+        backend.checkUpgradeFinished("release of history");
+        backend.checkPrecondition(request, () -> MailboxRoutes.checkMailboxes(backend, List.of(address), false));
+        backend.recordAction(request, "undo release", address);
+        ControlRequest.Builder release = ControlRequest.newBuilder()
+                .setReleaseHistory(address)
+                .setRequestId(Backend.createRequestId(request, 1));
+        return Json.createObject()
+                .put("mailbox", address)
+                .put(
+                        "released_undos",
+                        backend.callShard(backend.findShard(address), release).getCount());
     }
 
     private JsonNode rewind(Request request) throws InterruptedException {
@@ -283,7 +300,9 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 Undo.newBuilder().setIsConcurrent(true).setScope(scope), backend.getShardCount());
         List<CompletableFuture<ControlResponse>> calls = IntStream.of(shards)
                 .mapToObj(shard -> backend.startCall(
-                        shard, ControlRequest.newBuilder().setResolvePoint(point), POINT_CHECK_TIMEOUT))
+                        shard,
+                        ControlRequest.newBuilder().setResolvePoint(point).setScope(scope),
+                        POINT_CHECK_TIMEOUT))
                 .toList();
         List<Integer> refusingShards = IntStream.range(0, calls.size())
                 .filter(index -> calls.get(index)
@@ -306,7 +325,9 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                     .distinct()
                     .map(shard -> backend.startCall(
                             shard,
-                            ControlRequest.newBuilder().setGetRetention(GetRetention.getDefaultInstance()),
+                            ControlRequest.newBuilder()
+                                    .setGetRetention(GetRetention.getDefaultInstance())
+                                    .setScope(scope),
                             Backend.SHARD_TIMEOUT))
                     .toList();
             long horizonMs = retentions.stream()

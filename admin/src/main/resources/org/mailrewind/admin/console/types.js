@@ -76,6 +76,7 @@
  *   changes: number, compensations: number, shards_done: number, shards_total: number, blocked_shards: number[],
  *   failed_mailboxes: {address: string, error: string}[], skipped_mailboxes: string[], nodes: NodeProgress[],
  *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
+ *   shortened_mailboxes: {address: string, error: string}[],
  *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[],
  *   allow_unavailable: boolean, unavailable_shards: number[], awaits_rest: boolean,
  *   stages: {mailboxes: string[], domains: string[], percent: number}[]}} Undo

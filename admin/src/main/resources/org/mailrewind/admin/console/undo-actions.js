@@ -247,6 +247,7 @@ export function getProblemsKey() {
     undo.allow_unavailable,
     undo.failed_mailboxes,
     undo.oversized_mailboxes,
+    undo.shortened_mailboxes,
     undo.skipped_mailboxes,
     state.committedUndo?.id,
   ]);
@@ -309,6 +310,8 @@ function renderUndoProblems(undo, options) {
       ),
     undo.state !== "aborted" && renderUnavailableNotice(undo),
     undo.failed_mailboxes.length > 0 && renderFailedMailboxes(undo, options),
+    undo.shortened_mailboxes.length > 0 &&
+      renderCard("Repaired only from a later point", false, renderMailboxErrors(undo.shortened_mailboxes)),
     undo.oversized_mailboxes.length > 0 &&
       undo.state !== "aborted" &&
       renderCard("Too large, and not repaired", false, renderMailboxErrors(undo.oversized_mailboxes)),

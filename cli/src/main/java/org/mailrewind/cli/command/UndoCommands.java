@@ -1,5 +1,6 @@
 package org.mailrewind.cli.command;
 
+import static org.mailrewind.cli.output.Text.formatFields;
 import static org.mailrewind.cli.output.Text.formatTable;
 import static org.mailrewind.cli.output.Text.formatValue;
 
@@ -234,9 +235,11 @@ final class UndoCommands extends BaseCommand {
             return exitCode;
         }
         getErrorOutput()
-                .println("mailrewind: the undo is committed, except for the mailboxes that are too large ("
-                        + oversizedCount + "). Give the storage nodes a larger heap or choose a later rewind point,"
-                        + " then repeat the command with --mailbox ADDRESS for each.");
+                .println(
+                        "mailrewind: the undo is committed, except for the mailboxes that are too large ("
+                                + oversizedCount
+                                + "). Give the storage nodes a larger heap or choose a later rewind point,"
+                                + " then repeat the command with --mailbox ADDRESS for each. Their history is kept until then.");
         return ExitCode.SOFTWARE;
     }
 
@@ -415,6 +418,21 @@ final class UndoCommands extends BaseCommand {
         printResult(
                 getClient().post(Resource.of("undo", "resume").with("id", id), Json.createObject()),
                 UndoText::formatStatus);
+    }
+
+    @Command(
+            name = "release",
+            description = "Let the history of a skipped mailbox expire. Until then it is kept for a later undo.")
+    void releaseHistory(
+            @Option(names = "--mailbox", paramLabel = "ADDRESS", required = true, description = "The skipped mailbox.")
+                    String address)
+            throws IOException, InterruptedException {
+        printResult(
+                getClient()
+                        .post(
+                                Resource.of("undo", "release"),
+                                Json.createObject().put("mailbox", address)),
+                result -> formatFields(result, "mailbox", "released_undos"));
     }
 
     @Command(name = "verify", description = "Replay a committed undo again, and fail if any mailbox differs.")

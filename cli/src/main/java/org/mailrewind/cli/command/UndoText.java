@@ -65,7 +65,7 @@ final class UndoText {
                         "verification",
                         "error")
                 + RescanText.formatSummary(undo.path("rescan"))
-                + formatOversizedMailboxes(undo)
+                + formatUnrepairedMailboxes(undo)
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
@@ -77,8 +77,10 @@ final class UndoText {
         return text.length() == 0 ? null : text.toString();
     }
 
-    private static String formatOversizedMailboxes(JsonNode undo) {
-        return formatSection("Too large, and not repaired", undo.path("oversized_mailboxes"), "address", "error");
+    private static String formatUnrepairedMailboxes(JsonNode undo) {
+        return formatSection("Too large, and not repaired", undo.path("oversized_mailboxes"), "address", "error")
+                + formatSection(
+                        "Repaired only from a later point", undo.path("shortened_mailboxes"), "address", "error");
     }
 
     static void showProgress(ProgressBar progress, JsonNode undo) {
@@ -136,7 +138,7 @@ final class UndoText {
                         ? ""
                         : "\nCut over: " + formatValue(TextNode.valueOf(formatStages(report))) + ".\n")
                 + RescanText.formatSummary(report.path("rescan"))
-                + formatOversizedMailboxes(report)
+                + formatUnrepairedMailboxes(report)
                 + formatSection(
                         "Changes",
                         report.path("totals"),

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.mailrewind.client.ControlClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.coordinator.placement.LostPlacements;
@@ -19,6 +20,7 @@ import org.mailrewind.coordinator.proto.HeartbeatResponse;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.Query;
 import org.mailrewind.coordinator.proto.Topology;
+import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Commands;
 import org.mailrewind.coordinator.state.EventOrder;
 import org.mailrewind.coordinator.state.States;
@@ -173,6 +175,12 @@ final class Leadership {
                             tasks.getLastUndoProgressMs(),
                             environment.scheduler().getTimeMs()))
                     .setUndoRunning(States.listPendingUndos(state).stream().anyMatch(UndoDirectives::isRunning));
+            States.listOpenUndos(state).stream()
+                    .filter(Undo::getAllowsUnavailable)
+                    .flatMapToInt(undo -> IntStream.of(
+                            UndoDirectives.listShards(undo, state.getTopology().getShardsCount())))
+                    .distinct()
+                    .forEach(response::addAwaitedShards);
         }
         if (state.getTopology().getEpoch() > report.getEpoch()) {
             response.setTopology(encodeTopology(state.getTopology()));

@@ -287,6 +287,9 @@ final class UndoTask implements ShardTask {
             progress.getErrorsList().stream()
                     .limit(MAX_ERROR_COUNT - summary.getErrorsCount())
                     .forEach(summary::addErrors);
+            progress.getShortenedMailboxesList().stream()
+                    .limit(MAX_ERROR_COUNT - summary.getShortenedMailboxesCount())
+                    .forEach(summary::addShortenedMailboxes);
             if (!progress.getNode().isEmpty()) {
                 NodeProgress.Builder node = nodes.computeIfAbsent(
                         progress.getNode(), address -> NodeProgress.newBuilder().setRpcAddress(address));

@@ -83,6 +83,7 @@ public final class StorageAgent implements AutoCloseable {
     private final ThreadScheduler installationThread = new ThreadScheduler("node-installation");
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
     private final ThreadScheduler readProbeThread = new ThreadScheduler("node-read-probe");
+    private final AwaitedShards awaitedShards = new AwaitedShards(heartbeatThread::getMonotonicMs);
     private final ReadProbe readProbe;
     private final RaftNode raft;
     private final DelayMeter delayMeter;
@@ -155,6 +156,7 @@ public final class StorageAgent implements AutoCloseable {
         unfinishedRestore.discardReplicas(groupHost);
         startedWithReplicas = !groupHost.list().isEmpty();
         reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
+        shards.setExpiryPause(awaitedShards::mayBeAwaited);
         writeDeferrals = new WriteDeferrals(options.directory(), shards::setWritesDeferred);
         recoveryService = new RecoveryService(reconciler, shards, writeDeferrals, topologyStore::get);
     }
@@ -446,6 +448,7 @@ public final class StorageAgent implements AutoCloseable {
         if (isForeign()) {
             return;
         }
+        awaitedShards.adoptResponse(response.get(), sentMs);
         reconciler.confirm(new ReplicaReconciler.Confirmation(
                 Math.max(report.getEpoch(), newer.getEpoch()),
                 sentMs,

@@ -62,6 +62,27 @@ class CoordinatorTest {
                 .isEqualTo(9_300);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void heartbeatNamesTheShardsThatAnUndoMayOmit(boolean allowsUnavailable) {
+        Coordinator coordinator = startLeader();
+        sendHeartbeats(coordinator);
+        OpenUndo.Builder undo = OpenUndo.newBuilder()
+                .setRewindPoint(Point.newBuilder().setTimeMs(10_000))
+                .setAllowsUnavailable(allowsUnavailable);
+        coordinator
+                .handle(CoordinatorRequest.newBuilder()
+                        .setCommand(Command.newBuilder().setOpenUndo(undo))
+                        .build())
+                .join();
+
+        NodeReport report =
+                NodeReport.newBuilder().setDescription(NODES.getFirst()).build();
+
+        assertThat(coordinator.handleHeartbeat(report).join().getAwaitedShardsList())
+                .isEqualTo(allowsUnavailable ? List.of(0) : List.of());
+    }
+
     @Test
     @Timeout(60)
     void unavailableShardCountsAsBlockedBeforeTheStepEnds() throws InterruptedException {

@@ -107,6 +107,11 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public long getWritableDiskBytes() {
+        return getSpareDiskBytes() - context.disk().getMinFreeBytes();
+    }
+
+    @Override
     public CompletableFuture<Void> readBarrier() {
         return runIfInService(running -> running.runAsLeader(Leadership::requestBarrier));
     }

@@ -40,7 +40,8 @@ public final class Spans {
                             cutover.getDiff().getRulesVersion())
                     .isAtLeast(RulesVersion.V4);
             repairs.add(new BoundedRepair(repair, entry.getPosition()));
-            spans.add(new Span(repair.undo(), plan.findSpanStart(repair) + 1, entry.getPosition(), isOfEarlierRelease));
+            long startPosition = Math.max(plan.findSpanStart(repair), plan.getStartPosition());
+            spans.add(new Span(repair.undo(), startPosition + 1, entry.getPosition(), isOfEarlierRelease));
             if (!isOfEarlierRelease) {
                 firstCurrentCutoverPosition = Math.min(firstCurrentCutoverPosition, entry.getPosition());
             }

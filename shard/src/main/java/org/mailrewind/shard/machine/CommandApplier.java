@@ -25,6 +25,7 @@ import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.CopyStage;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ReplyTable;
@@ -116,6 +117,9 @@ final class CommandApplier {
 
     private boolean advanceHorizon(AdvanceHorizon command) {
         shard.advanceHorizon(command.getElapsedMs(), command.getWindowMs(), command.getOverBudget());
+        command.getMailboxHorizonsList()
+                .forEach(horizon -> MailboxHorizons.advanceMailbox(
+                        shard, new MailboxId(horizon.getMailboxId()), horizon.getTimeMs()));
         replies.expireClients(shard.getRetentionClockMs() - CLIENT_TIMEOUT.toMillis());
         return true;
     }

@@ -21,6 +21,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.PurgeMessages;
 import org.mailrewind.shard.proto.WrapPasswordHash;
+import org.mailrewind.store.HeldHistory;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardWriter;
@@ -41,7 +42,11 @@ final class ControlCommands {
         switch (request.getOperationCase()) {
             case ACTIVATE_FILTER -> new ShardTransaction(shard).activateFilter(request.getActivateFilter());
             case CREATE_SNAPSHOT -> createSnapshot(request);
-            case RESOLVE_POINT -> response.setPosition(Points.resolve(shard, request.getResolvePoint()));
+            case RESOLVE_POINT ->
+                response.setPosition(Points.resolve(
+                        shard, request.getResolvePoint(), Points.findHorizon(shard, request.getScope())));
+            case RELEASE_HISTORY ->
+                response.setCount(HeldHistory.release(shard, MailboxId.of(new Address(request.getReleaseHistory()))));
             case CREATE_MAILBOXES -> response.setCount(createMailboxes(request.getCreateMailboxes()));
             case UPDATE_ACCOUNT -> updateAccount(request.getUpdateAccount());
             case SET_ALIAS -> setAlias(request.getSetAlias());

@@ -1,12 +1,18 @@
 package org.mailrewind.shard.machine;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Optional;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
+import org.mailrewind.client.proto.UndoScope;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.HistoryGap;
+import org.mailrewind.store.Horizon;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredOperation;
 
@@ -14,15 +20,28 @@ import org.mailrewind.store.StoredOperation;
 public final class Points {
     private Points() {}
 
+    /** Returns the horizon of an undo with {@code scope}: the latest among the mailboxes that it names, or else the shard's. */
+    public static Horizon findHorizon(ShardReader shard, UndoScope scope) {
+        if (scope.getDomainsCount() > 0) {
+            return shard.getHorizon();
+        }
+        return scope.getAddressesList().stream()
+                .map(address -> MailboxId.of(new Address(address)))
+                .filter(id -> shard.findAccount(id) != null)
+                .map(id -> MailboxHorizons.get(shard, id))
+                .max(Comparator.naturalOrder())
+                .orElse(shard.getHorizon());
+    }
+
     /**
      * Returns the position of the last verb before {@code point}.
      *
-     * @throws RefusedException with POINT_UNAVAILABLE if the point is unknown or precedes the retention horizon
+     * @throws RefusedException with POINT_UNAVAILABLE if the point is unknown or precedes {@code horizon}
      */
-    public static long resolve(ShardReader shard, Point point) {
+    public static long resolve(ShardReader shard, Point point, Horizon horizon) {
         long position = switch (point.getKindCase()) {
             case TIME_MS ->
-                shard.getHorizonMs() != 0 && point.getTimeMs() < shard.getHorizonMs()
+                horizon.timeMs() != 0 && point.getTimeMs() < horizon.timeMs()
                         ? -1
                         : shard.getPositionBefore(point.getTimeMs() + (point.getIncludesTime() ? 1 : 0));
             case SNAPSHOT ->
@@ -33,13 +52,13 @@ public final class Points {
                         .orElseThrow(() -> refuse("there is no filter version " + point.getFilterVersion()));
             case KIND_NOT_SET -> throw refuse("the point names no time, snapshot or filter version");
         };
-        return checkRetained(shard, position);
+        return checkRetained(horizon, position);
     }
 
     /** Like {@link #resolve}, for the start of a range. A filter version that a recovery has lost starts at that recovery. */
-    public static long resolveStart(ShardReader shard, Point point) {
-        long position = resolve(shard, point);
-        return checkRetained(shard, findLostFilterPosition(shard, point).orElse(position));
+    public static long resolveStart(ShardReader shard, Point point, Horizon horizon) {
+        long position = resolve(shard, point, horizon);
+        return checkRetained(horizon, findLostFilterPosition(shard, point).orElse(position));
     }
 
     /** Returns the end of the first gap between the acceptance of the filter version of {@code point} and its activation here. */
@@ -58,10 +77,10 @@ public final class Points {
         return gap.map(HistoryGap::endPosition).filter(position -> position <= activationPosition);
     }
 
-    private static long checkRetained(ShardReader shard, long position) {
-        if (position < shard.getHorizonPosition()) {
+    private static long checkRetained(Horizon horizon, long position) {
+        if (position < horizon.position()) {
             throw refuse("the point is older than the retained history; the oldest possible point is "
-                    + Instant.ofEpochMilli(shard.getHorizonMs()));
+                    + Instant.ofEpochMilli(horizon.timeMs()));
         }
         return position;
     }

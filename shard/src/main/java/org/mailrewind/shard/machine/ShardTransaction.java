@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FilterScript;
-import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.Cutover;
@@ -12,6 +11,8 @@ import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.NoticeSettings;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.proto.CutoverNotice;
+import org.mailrewind.store.HeldHistory;
+import org.mailrewind.store.HistoryPin;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.ShardWriter;
@@ -69,30 +70,20 @@ public final class ShardTransaction {
                 filter.getRecoveryEpoch());
     }
 
-    /**
-     * Returns the position of the last verb before a point.
-     *
-     * @throws RefusedException with POINT_UNAVAILABLE if it is unknown or precedes the horizon
-     */
-    public long resolvePoint(Point point) {
-        return Points.resolve(shard, point);
+    public void pinHistory(HistoryPin pin) {
+        shard.pinHistory(pin);
     }
 
-    /**
-     * Keeps the retention horizon from moving to any position above {@code from} and below {@code to}, replacing the
-     * undo's earlier pin. An open undo pins up to {@link Long#MAX_VALUE}; a committed one up to its last cutover, so
-     * that the horizon crosses its span only whole.
-     */
-    public void pinHistory(long undo, long from, long to) {
-        shard.pinHistory(undo, from, to);
+    public void holdHistory(HeldHistory hold) {
+        hold.write(shard);
     }
 
     public void putNoticeSettings(long undo, NoticeSettings settings) {
         shard.putNoticeSettings(undo, settings);
     }
 
-    public void unpinHistory(long undo) {
-        shard.unpinHistory(undo);
+    public void unpinHistory(long id) {
+        shard.unpinHistory(id);
     }
 
     /** Applies one part of a cutover. */

@@ -192,24 +192,28 @@ public final class Maintenance {
         RetentionSchedule schedule = retention;
         if (schedule == null) {
             schedule = new RetentionSchedule(
-                    resources.options.retentionWindow(), resources.options.retentionBudgetBytes(), nowMs);
+                    resources.options.retentionWindow(),
+                    resources.options.retentionBudgetBytes(),
+                    () -> replica.getGroup().getWritableDiskBytes(),
+                    () -> resources.isExpiryPaused.test(replica.getShard()),
+                    nowMs);
             retention = schedule;
         }
         recordRetention(view, schedule.getRetainedBytes(view), nowMs);
         Command.Builder command = schedule.planNextCommand(view, nowMs);
         if (command != null) {
-            return submit(command, schedule.isSweeping());
+            return submit(command, schedule.isScanning());
         }
         Command.Builder compaction = compactor.planNextCommand(view);
         return compaction == null
-                ? completedFuture(schedule.isSweeping())
+                ? completedFuture(schedule.isScanning())
                 : replica.getProposer().submit(compaction).thenApply(result -> result.equals(true));
     }
 
     private void recordRetention(ShardView view, long sizeBytes, long nowMs) {
         if (view.isOverBudget() && !overBudget) {
             LOG.warn(
-                    "Shard {} retains {} bytes of history and removed mail; its budget of {} bytes shortens the undo window",
+                    "Shard {} retains {} bytes of history and removed mail; its budget of {} bytes limits the undo window",
                     replica.getShard(),
                     sizeBytes,
                     resources.options.retentionBudgetBytes());

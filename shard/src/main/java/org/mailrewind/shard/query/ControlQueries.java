@@ -21,6 +21,7 @@ import org.mailrewind.client.proto.HistoryEntry;
 import org.mailrewind.client.proto.ListAccounts;
 import org.mailrewind.client.proto.Retention;
 import org.mailrewind.client.proto.TestFilter;
+import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.Deliveries;
@@ -41,6 +42,7 @@ import org.mailrewind.shard.machine.TrackedIds;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailReader;
 import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.Horizon;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
@@ -59,7 +61,7 @@ public final class ControlQueries {
 
     public static ControlResponse answer(ShardReader shard, ControlRequest request) {
         return switch (request.getOperationCase()) {
-            case GET_RETENTION -> getRetention(shard);
+            case GET_RETENTION -> getRetention(shard, request.getScope());
             case LIST_ACCOUNTS -> listAccounts(shard, request.getListAccounts(), request.getPage());
             case GET_HISTORY -> getHistory(shard, request.getGetHistory(), request.getPage());
             case FIND_DELIVERIES -> DeliverySearch.run(shard, request.getFindDeliveries(), request.getPage());
@@ -71,10 +73,10 @@ public final class ControlQueries {
         };
     }
 
-    private static ControlResponse getRetention(ShardReader shard) {
+    private static ControlResponse getRetention(ShardReader shard, UndoScope scope) {
         return ControlResponse.newBuilder()
                 .setRetention(Retention.newBuilder()
-                        .setHorizonMs(shard.getHorizonMs())
+                        .setHorizonMs(Points.findHorizon(shard, scope).timeMs())
                         .setHistoryBytes(shard.getRetainedBytes())
                         .setOverBudget(shard.isOverBudget())
                         .setMailboxCount(shard.getMailboxCount())
@@ -162,10 +164,11 @@ public final class ControlQueries {
 
     private static ControlResponse testFilter(
             ShardReader shard, TestFilter request, ByteString page, SieveScript script) {
+        Horizon horizon = Points.findHorizon(shard, request.getScope());
         long since = Math.max(
-                request.hasSince() ? Points.resolveStart(shard, request.getSince()) : shard.getHorizonPosition(),
-                request.hasRewindPoint() ? Points.resolveStart(shard, request.getRewindPoint()) : 0);
-        long until = request.hasUntil() ? Points.resolve(shard, request.getUntil()) : Long.MAX_VALUE;
+                request.hasSince() ? Points.resolveStart(shard, request.getSince(), horizon) : horizon.position(),
+                request.hasRewindPoint() ? Points.resolveStart(shard, request.getRewindPoint(), horizon) : 0);
+        long until = request.hasUntil() ? Points.resolve(shard, request.getUntil(), horizon) : Long.MAX_VALUE;
         Map<VerdictKey, Long> counts = new LinkedHashMap<>();
         Map<VerdictKey, Long> partlyChangedCounts = new LinkedHashMap<>();
         MailboxScan scan = new MailboxScan(shard);

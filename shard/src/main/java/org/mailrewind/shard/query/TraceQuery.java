@@ -69,14 +69,19 @@ final class TraceQuery {
     static ControlResponse run(ShardReader shard, TraceMessages request) {
         ControlResponse.Builder response = ControlResponse.newBuilder();
         request.getDeliveriesList().stream()
-                .filter(key -> key.getPosition() > shard.getHorizonPosition())
                 .sorted(Comparator.comparingLong(DeliveryKey::getPosition))
                 .collect(Collectors.groupingBy(DeliveryKey::getAddress))
                 .forEach((address, keys) -> {
                     StoredMailbox mailbox = shard.findMailbox(MailboxId.of(new Address(address)));
                     if (mailbox != null) {
-                        new TraceQuery(mailbox, request.getTotalDeliveryCount())
-                                .trace(keys, shard.getHorizonPosition(), response);
+                        long horizonPosition = mailbox.getHorizon().position();
+                        List<DeliveryKey> retained = keys.stream()
+                                .filter(key -> key.getPosition() > horizonPosition)
+                                .toList();
+                        if (!retained.isEmpty()) {
+                            new TraceQuery(mailbox, request.getTotalDeliveryCount())
+                                    .trace(retained, horizonPosition, response);
+                        }
                     }
                 });
         return response.build();

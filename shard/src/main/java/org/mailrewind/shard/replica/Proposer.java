@@ -115,7 +115,7 @@ public final class Proposer {
     /** The coordinator repeats lost filters, snapshots and undos, but none of these. */
     private static boolean isOperatorWrite(Command command) {
         return switch (command.getControl().getOperationCase()) {
-            case CREATE_MAILBOXES, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX, START_IMPORT -> true;
+            case CREATE_MAILBOXES, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX, START_IMPORT, RELEASE_HISTORY -> true;
             default -> command.hasPurge() || command.hasRestore();
         };
     }

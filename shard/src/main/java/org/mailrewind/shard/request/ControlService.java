@@ -66,8 +66,13 @@ public final class ControlService {
                                 pool)
                         .thenCompose(_ -> logCommand(request));
             // A point is resolved in the log, where no entry with an earlier time can follow it.
-            case CREATE_SNAPSHOT, RESOLVE_POINT, UPDATE_ACCOUNT, SET_ALIAS, DELETE_MAILBOX, START_IMPORT ->
-                logCommand(request);
+            case CREATE_SNAPSHOT,
+                    RESOLVE_POINT,
+                    RELEASE_HISTORY,
+                    UPDATE_ACCOUNT,
+                    SET_ALIAS,
+                    DELETE_MAILBOX,
+                    START_IMPORT -> logCommand(request);
             case CREATE_MAILBOXES -> createMailboxes(request);
             case PURGE -> purge(request);
             case RESTORE -> restore(request);

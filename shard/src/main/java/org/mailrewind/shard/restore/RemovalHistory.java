@@ -72,7 +72,7 @@ final class RemovalHistory {
         this.mailbox = mailbox;
         this.memory = memory;
         try (HistoryCursor history =
-                mailbox.getHistory().openOutlines(mailbox.getShard().getHorizonPosition())) {
+                mailbox.getHistory().openOutlines(mailbox.getHorizon().position())) {
             history.forEachRemaining(this::visitRecord);
         }
         collectCancelledOperations();

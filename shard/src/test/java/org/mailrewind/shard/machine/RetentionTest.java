@@ -34,6 +34,7 @@ import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.Reclaim;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.HistoryPin;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -161,12 +162,12 @@ class RetentionTest extends ShardFixture {
     @Test
     void horizonCrossesAPinnedSpanOnlyWhole() {
         shard.deliverMany(2, "INBOX");
-        shard.execute(transaction -> transaction.pinHistory(1, 1, Long.MAX_VALUE));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 1, Long.MAX_VALUE)));
         expireAfter(WINDOW_MS + 1);
         assertThat(shard.listHistory()).hasSize(2);
 
         shard.deliverMany(1, "INBOX");
-        shard.execute(transaction -> transaction.pinHistory(1, 1, 3));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 1, 3)));
         expireAfter(WINDOW_MS);
         assertThat(shard.listHistory()).hasSize(3);
         expireAfter(1);
@@ -178,7 +179,7 @@ class RetentionTest extends ShardFixture {
         shard.deliverMany(1, "INBOX");
         shard.timeMs += 1000;
         long rewindTimeMs = shard.timeMs;
-        shard.execute(transaction -> transaction.pinHistory(0, 1, Long.MAX_VALUE));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(0, 1, Long.MAX_VALUE)));
 
         expireAfter(2 * WINDOW_MS);
 
@@ -188,7 +189,7 @@ class RetentionTest extends ShardFixture {
     @Test
     void uidIsForwardedForTheWindowAfterACutoverThatWasStagedEarlier() {
         shard.deliverMany(100, "Trash");
-        shard.execute(transaction -> transaction.pinHistory(1, 0, Long.MAX_VALUE));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 0, Long.MAX_VALUE)));
         MailboxDiff.Builder changes = MailboxDiff.newBuilder();
         shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
         FixedDiff diff = new FixedDiff(changes.build());
@@ -199,7 +200,7 @@ class RetentionTest extends ShardFixture {
             diff.applyNextPart(shard, 1, builder);
         }
         long cutoverPosition = shard.readMailbox(StoredMailbox::getVersion);
-        shard.execute(transaction -> transaction.pinHistory(1, 0, cutoverPosition));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 0, cutoverPosition)));
 
         expireAfter(WINDOW_MS - 1);
         shard.write(Requests.move(select(TRASH, UidSet.of(1)), "Archive"));
@@ -213,7 +214,7 @@ class RetentionTest extends ShardFixture {
     @Test
     void followUpIsReplacedForAsLongAsItsUndoForwardsUids() {
         shard.deliverMany(2, "Trash");
-        shard.execute(transaction -> transaction.pinHistory(1, 0, Long.MAX_VALUE));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 0, Long.MAX_VALUE)));
         MailboxDiff.Builder changes = MailboxDiff.newBuilder();
         shard.listMessages("Trash").forEach(message -> changes.addChanges(TestShard.describeMove(message, "Sent")));
         new FixedDiff(changes.build()).applyNextPart(shard, 1, new PartBuilder(2, 1));
@@ -227,7 +228,7 @@ class RetentionTest extends ShardFixture {
         assertThat(countFollowUpRecords()).isEqualTo(2);
 
         long position = shard.readMailbox(StoredMailbox::getVersion);
-        shard.execute(transaction -> transaction.pinHistory(1, 0, position));
+        shard.execute(transaction -> transaction.pinHistory(new HistoryPin(1, 0, position)));
         expireAfter(2 * WINDOW_MS);
         assertThat(countFollowUpRecords()).isZero();
     }

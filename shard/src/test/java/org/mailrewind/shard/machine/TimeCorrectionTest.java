@@ -61,6 +61,6 @@ class TimeCorrectionTest extends ShardFixture {
 
     private long resolve(long timeMs) {
         return shard.read(view ->
-                Points.resolve(view, Point.newBuilder().setTimeMs(timeMs).build()));
+                Points.resolve(view, Point.newBuilder().setTimeMs(timeMs).build(), view.getHorizon()));
     }
 }

@@ -24,6 +24,8 @@ import org.mailrewind.shard.machine.TestShardFiles;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.store.HistoryPin;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.Reclaimer;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredAccount;
@@ -38,7 +40,9 @@ class RetentionScheduleTest {
     private static final long STEP_MS = 30_000;
     private static final Duration WINDOW = Duration.ofDays(1);
 
-    private RetentionSchedule schedule = new RetentionSchedule(WINDOW, BUDGET_BYTES, 0);
+    private RetentionSchedule schedule = createSchedule(WINDOW);
+    private long writableDiskBytes;
+    private boolean isPaused;
     private long nowMs;
     private long totalOutageMs;
 
@@ -107,7 +111,7 @@ class RetentionScheduleTest {
                 ShardWriter shard = openShard(database)) {
             logVerbs(shard, 3, 9000);
             logVerbs(shard, 100, 1);
-            shard.pinHistory(1, spanStart, 103);
+            shard.pinHistory(new HistoryPin(1, spanStart, 103));
             logVerbs(shard, 5, 1);
 
             for (int stepCount = 0; stepCount < 20; stepCount++) {
@@ -141,7 +145,7 @@ class RetentionScheduleTest {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, directory);
                 ShardWriter shard = openShard(database)) {
-            schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+            schedule = createSchedule(Duration.ofDays(7));
             logVerbs(shard, 10, 1);
             shard.activateFilter(1, "discard;", 0, 0, 0);
             logVerbs(shard, 5, 9000);
@@ -161,7 +165,7 @@ class RetentionScheduleTest {
             TestShardFiles.createDeletedMailbox(directory, 2 * BUDGET_BYTES, Duration.ZERO);
             try (Database database = new Database(engine, directory);
                     ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
-                schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+                schedule = createSchedule(Duration.ofDays(7));
 
                 runScheduleFor(shard, Duration.ofHours(23));
 
@@ -181,7 +185,7 @@ class RetentionScheduleTest {
         try (StorageEngine engine = new StorageEngine(32 << 20, 2);
                 Database database = new Database(engine, directory);
                 ShardWriter shard = openShard(database)) {
-            schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+            schedule = createSchedule(Duration.ofDays(7));
             logVerbs(shard, 10, 1);
             long rewindTimeMs = shard.getTimeMs();
             logVerbs(shard, 5, 1);
@@ -204,7 +208,7 @@ class RetentionScheduleTest {
             TestShardFiles.createDeletedMailbox(directory, 10 * BUDGET_BYTES, Duration.ofDays(3));
             try (Database database = new Database(engine, directory);
                     ShardWriter shard = new ShardWriter(database.openWriteBuffer(), (_, _) -> {})) {
-                schedule = new RetentionSchedule(Duration.ofDays(7), BUDGET_BYTES, 0);
+                schedule = createSchedule(Duration.ofDays(7));
                 long deletionPosition = shard.getPosition();
                 totalOutageMs = shard.getTimeMs() - 1_800_000_000_000L;
                 shard.advanceHorizon(
@@ -231,7 +235,7 @@ class RetentionScheduleTest {
                 Database database = new Database(engine, directory);
                 ShardWriter shard = openShard(database)) {
             logVerbs(shard, 10, 1);
-            shard.pinHistory(0, 5, Long.MAX_VALUE);
+            shard.pinHistory(new HistoryPin(0, 5, Long.MAX_VALUE));
             assertThat(listWarnings(shard)).isEmpty();
             logVerbs(shard, 5, nameLength);
 
@@ -240,6 +244,74 @@ class RetentionScheduleTest {
             assertThat(shard.getHorizonPosition()).isEqualTo(5);
             assertThat(listWarnings(shard)).first().asString().contains(expected);
         }
+    }
+
+    /** A scanner's mistake and a client's deletion are no operator's change. */
+    @Test
+    void lastDayStaysWhileTheDisksHaveRoom(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            schedule = createSchedule(Duration.ofDays(7));
+            writableDiskBytes = 10 * BUDGET_BYTES;
+            logVerbs(shard, 5, 9000);
+
+            runScheduleFor(shard, Duration.ofHours(23));
+
+            assertThat(shard.getHorizonPosition()).isZero();
+            assertThat(shard.isOverBudget()).isTrue();
+            runScheduleFor(shard, Duration.ofHours(2));
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1000000, 25"})
+    void oneMailboxShortensOnlyItsOwnWindow(long diskBytes, int hours, @TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            schedule = createSchedule(Duration.ofDays(7));
+            writableDiskBytes = diskBytes;
+            MailboxId other = new MailboxId(2);
+            shard.createMailbox(new StoredAccount(other, "other@example.com", "", "", 0), 0);
+            advanceTime(shard);
+            Verb.Builder verb =
+                    Verb.newBuilder().setSubscribe(Subscribe.newBuilder().setName("Work"));
+            shard.findMailboxWriter(other).applyVerb(HistoryRecord.newBuilder().setVerb(verb), Set.of());
+            logVerbs(shard, 10, 9000);
+
+            runScheduleFor(shard, Duration.ofHours(hours));
+
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+            assertThat(shard.findMailbox(other).getVerbCount()).isEqualTo(1);
+            assertThat(shard.getHorizonPosition()).isZero();
+            assertThat(listWarnings(shard)).singleElement().asString().contains("undo window of " + ADDRESS);
+            runScheduleFor(shard, Duration.ofDays(7));
+            assertThat(listWarnings(shard)).isEmpty();
+            assertThat(MailboxHorizons.listAll(shard)).isEmpty();
+        }
+    }
+
+    @Test
+    void nothingExpiresWhileAnUndoMayAwaitTheShard(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            logVerbs(shard, 5, 9000);
+            isPaused = true;
+
+            runScheduleFor(shard, WINDOW.multipliedBy(2));
+
+            assertThat(shard.getHorizonPosition()).isZero();
+            isPaused = false;
+            runScheduleFor(shard, Duration.ofMinutes(10));
+            assertThat(shard.getRetainedBytes()).isLessThan(BUDGET_BYTES);
+        }
+    }
+
+    private RetentionSchedule createSchedule(Duration window) {
+        return new RetentionSchedule(window, BUDGET_BYTES, () -> writableDiskBytes, () -> isPaused, 0);
     }
 
     private List<String> listWarnings(ShardWriter shard) {
@@ -295,6 +367,9 @@ class RetentionScheduleTest {
             } else if (command != null) {
                 AdvanceHorizon advance = command.getAdvanceHorizon();
                 shard.advanceHorizon(advance.getElapsedMs(), advance.getWindowMs(), advance.getOverBudget());
+                advance.getMailboxHorizonsList()
+                        .forEach(horizon -> MailboxHorizons.advanceMailbox(
+                                shard, new MailboxId(horizon.getMailboxId()), horizon.getTimeMs()));
             }
         }
         shard.commit(0);

@@ -26,13 +26,12 @@ import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.Horizon;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredOperation;
 
 /** The transitions of a shard's {@link UndoState}. Deterministic; runs on the apply thread of every replica. */
 public final class DirectiveApplier {
-    /** Distinguishes the history pin of a step in progress from a committed undo's, which has the undo's number. */
-    private static final long STEP_PIN_BIT = 1L << 62;
 
     private DirectiveApplier() {}
 
@@ -59,7 +58,7 @@ public final class DirectiveApplier {
     private static void dropFailedVerifications(long minSequence, ShardTransaction transaction) {
         for (UndoState state : UndoRows.listActiveStates(transaction.getReader())) {
             if (state.getStep() == UndoStep.UNDO_STEP_VERIFY && state.getSequence() < minSequence) {
-                transaction.unpinHistory(getStepPin(state.getSlot()));
+                UndoPins.unpinStep(transaction, state.getSlot());
                 UndoRows.deleteState(transaction, state);
             }
         }
@@ -123,7 +122,7 @@ public final class DirectiveApplier {
                                 .setScope(directive.getScope())
                                 .setRewindPosition(transaction.getReader().getPosition())
                                 .build()
-                        : getCommittedRepair(directive.getUndo(), transaction.getReader());
+                        : getCommittedRepair(directive.getUndo(), directive.getScope(), transaction.getReader());
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown undo step " + directive.getStepValue());
         };
         UndoState.Builder next = current.toBuilder()
@@ -186,8 +185,7 @@ public final class DirectiveApplier {
                 return;
             }
             long endPosition = reader.getPosition();
-            transaction.pinHistory(
-                    state.getRepair().getUndo(), ShardPlan.create(reader, state).getStartPosition(), endPosition);
+            UndoPins.pinCommit(transaction, state, endPosition);
             ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
             if (state.hasExtent()) {
                 committed.setExtent(state.getExtent());
@@ -206,18 +204,14 @@ public final class DirectiveApplier {
                 }
             }
             UndoRows.writeCommitted(transaction, committed.build());
-            deleteExpiredRepairs(transaction);
+            UndoPins.deleteExpiredRepairs(transaction);
         } else {
             UndoRows.writeResults(transaction, state.getSlot(), finish.getResults());
         }
         if (state.getStep() != UNDO_STEP_REPLAY) {
-            transaction.unpinHistory(getStepPin(state.getSlot()));
+            UndoPins.unpinStep(transaction, state.getSlot());
         }
         UndoRows.writeState(transaction, state.toBuilder().setDone(true).build());
-    }
-
-    private static long getStepPin(long slot) {
-        return slot == UndoRows.LEGACY_SLOT ? 0 : STEP_PIN_BIT | slot;
     }
 
     private static void beginStep(
@@ -234,7 +228,7 @@ public final class DirectiveApplier {
             transaction.putNoticeSettings(repair.getUndo(), directive.getNoticeSettings());
         }
         if (step == UNDO_STEP_ABORT) {
-            transaction.unpinHistory(getStepPin(next.getSlot()));
+            UndoPins.unpinStep(transaction, next.getSlot());
             return;
         }
         ShardReader reader = transaction.getReader();
@@ -247,11 +241,12 @@ public final class DirectiveApplier {
                     .mapToLong(state -> state.getRepair().getUndo())
                     .reduce(directive.getFirstOpenUndo(), Math::min));
         }
-        long startPosition = ShardPlan.create(reader, next.build()).getStartPosition();
-        if (startPosition < reader.getHorizonPosition()) {
-            throw createExpiredRefusal(repair.getUndo(), reader);
+        long startPosition = UndoPins.findStartPosition(reader, next.build());
+        Horizon horizon = Points.findHorizon(reader, repair.getScope());
+        if (startPosition < horizon.position()) {
+            throw createExpiredRefusal(repair.getUndo(), horizon);
         }
-        transaction.pinHistory(getStepPin(next.getSlot()), startPosition, Long.MAX_VALUE);
+        UndoPins.pinStep(transaction, next.build(), startPosition);
     }
 
     /** Resolves each point once, so that a repeated directive cannot move it. */
@@ -259,6 +254,7 @@ public final class DirectiveApplier {
             UndoDirective directive, UndoState current, ShardTransaction transaction, boolean startsNow) {
         ShardReader reader = transaction.getReader();
         checkNotCommitted(directive.getUndo(), reader);
+        Horizon horizon = Points.findHorizon(reader, directive.getScope());
         boolean isOpen = current.getRepair().getUndo() == directive.getUndo() && current.getStep() != UNDO_STEP_ABORT;
         ResolvedRepair.Builder resolved = current.getRepair().toBuilder();
         if (!isOpen) {
@@ -270,12 +266,12 @@ public final class DirectiveApplier {
         if (startsNow) {
             resolved.setStartsLate(true).setRewindPosition(reader.getPosition());
         } else if (!isOpen) {
-            resolved.setRewindPosition(Points.resolveStart(reader, directive.getRewindPoint()));
+            resolved.setRewindPosition(Points.resolveStart(reader, directive.getRewindPoint(), horizon));
         }
         Repair.Builder requested = directive.getRepair().toBuilder().clearSupersedingFilterVersion();
         if (resolved.getStartsLate()) {
             if (mayRestoreUnlistedMailbox(directive)) {
-                throw createExpiredRefusal(directive.getUndo(), reader);
+                throw createExpiredRefusal(directive.getUndo(), horizon);
             }
             requested.clearRevertedUndos();
         } else {
@@ -296,15 +292,15 @@ public final class DirectiveApplier {
                     .setSincePosition(
                             repair.hasSince()
                                     ? resolveOrClamp(
-                                            () -> Points.resolveStart(reader, repair.getSince()),
+                                            () -> Points.resolveStart(reader, repair.getSince(), horizon),
                                             resolved.getStartsLate(),
-                                            reader)
+                                            horizon)
                                     : 0)
                     .clearUntilPosition()
                     .clearClientUntilPosition();
             if (repair.hasUntil()) {
                 resolved.setUntilPosition(resolveOrClamp(
-                        () -> transaction.resolvePoint(repair.getUntil()), resolved.getStartsLate(), reader));
+                        () -> Points.resolve(reader, repair.getUntil(), horizon), resolved.getStartsLate(), horizon));
             }
             if (repair.getCancelledClientsCount() > 0 && repair.getUntil().hasFilterVersion()) {
                 reader.findFilterGapPosition(repair.getUntil().getFilterVersion())
@@ -312,7 +308,7 @@ public final class DirectiveApplier {
                 // The stored gap can be that of a later version.
                 Points.findLostFilterPosition(reader, repair.getUntil()).ifPresent(resolved::setClientUntilPosition);
             }
-            repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, reader));
+            repair.getRevertedUndosList().forEach(undo -> getCommittedRepair(undo, directive.getScope(), reader));
             if (!keepsRescan) {
                 resolved.setRescanEndPosition(repair.hasRescan() ? reader.getPosition() : 0);
             }
@@ -354,14 +350,14 @@ public final class DirectiveApplier {
                 && (repair.getCancelledOperationsCount() > 0 || repair.getRevertedUndosCount() > 0);
     }
 
-    private static long resolveOrClamp(LongSupplier resolver, boolean startsLate, ShardReader reader) {
+    private static long resolveOrClamp(LongSupplier resolver, boolean startsLate, Horizon horizon) {
         try {
             return resolver.getAsLong();
         } catch (RefusedException refusal) {
             if (!startsLate) {
                 throw refusal;
             }
-            return reader.getHorizonPosition();
+            return horizon.position();
         }
     }
 
@@ -380,10 +376,11 @@ public final class DirectiveApplier {
         return StageRanges.beginCommit(current.getRepair(), directive, reader);
     }
 
-    private static ResolvedRepair getCommittedRepair(long undo, ShardReader reader) {
+    private static ResolvedRepair getCommittedRepair(long undo, UndoScope scope, ShardReader reader) {
+        Horizon horizon = Points.findHorizon(reader, scope);
         ResolvedRepair repair = UndoRows.findCommitted(reader, undo);
-        if (repair == null || repair.getRewindPosition() < reader.getHorizonPosition()) {
-            throw createExpiredRefusal(undo, reader);
+        if (repair == null || repair.getRewindPosition() < horizon.position()) {
+            throw createExpiredRefusal(undo, horizon);
         }
         return repair;
     }
@@ -398,22 +395,12 @@ public final class DirectiveApplier {
         }
     }
 
-    private static void deleteExpiredRepairs(ShardTransaction transaction) {
-        ShardReader reader = transaction.getReader();
-        for (ResolvedRepair repair : UndoRows.listCommitted(reader)) {
-            if (repair.getCutoverEndPosition() < reader.getHorizonPosition()) {
-                UndoRows.deleteCommitted(transaction, repair.getUndo());
-                transaction.unpinHistory(repair.getUndo());
-            }
-        }
-    }
-
-    private static RefusedException createExpiredRefusal(long undo, ShardReader reader) {
+    private static RefusedException createExpiredRefusal(long undo, Horizon horizon) {
         return new RefusedException(
                 FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                 "the history of undo " + Diffs.formatUndoId(undo)
                         + " has been reclaimed; the oldest possible rewind point is "
-                        + Instant.ofEpochMilli(reader.getHorizonMs()));
+                        + Instant.ofEpochMilli(horizon.timeMs()));
     }
 
     private static RefusedException refuse(long undo, String reason) {

@@ -1,5 +1,10 @@
 package org.mailrewind.shard.undo.state;
 
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
@@ -9,7 +14,9 @@ import org.mailrewind.model.RulesVersion;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 
 /** Reports the present step from the replicated rows alone. */
@@ -28,6 +35,7 @@ public final class LoggedProgress {
                 .setMailboxesDone(results.getMailboxCount())
                 .setMailboxesTotal(results.getMailboxCount())
                 .setVerbsTotal(reader.countVerbsAfter(committed.getRewindPosition()))
+                .addAllShortenedMailboxes(listShortenedMailboxes(reader, committed))
                 .setTotals(results.getTotals());
         if (committed.hasRescanCounts()) {
             progress.setRescan(committed.getRescanCounts());
@@ -56,6 +64,7 @@ public final class LoggedProgress {
                 .setMailboxesTotal(hasResults ? results.getMailboxCount() : reader.getMailboxCount())
                 .setMailboxesDone(results.getMailboxCount())
                 .setVerbsTotal(reader.countVerbsAfter(state.getRepair().getRewindPosition()))
+                .addAllShortenedMailboxes(listShortenedMailboxes(reader, state.getRepair()))
                 .setTotals(results.getTotals());
         if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
             progress.setRangeEndMs(StageRanges.getFirstEndMs(state.getRepair()));
@@ -67,6 +76,22 @@ public final class LoggedProgress {
             }
         }
         return progress;
+    }
+
+    private static List<MailboxError> listShortenedMailboxes(ShardReader reader, ResolvedRepair repair) {
+        List<MailboxError> shortened = new ArrayList<>();
+        long startPosition = Math.max(repair.getRewindPosition(), reader.getHorizonPosition());
+        MailboxHorizons.listAll(reader).forEach((id, horizon) -> {
+            StoredAccount account = horizon.position() > startPosition ? reader.findAccount(id) : null;
+            if (account != null && UndoScopes.contains(repair.getScope(), account.address())) {
+                shortened.add(MailboxError.newBuilder()
+                        .setAddress(account.address())
+                        .setMessage("storage.retention_budget has reclaimed its history before "
+                                + Instant.ofEpochMilli(horizon.timeMs()))
+                        .build());
+            }
+        });
+        return shortened;
     }
 
     private static boolean hasCutOver(StoredMailbox mailbox, ResolvedRepair repair) {

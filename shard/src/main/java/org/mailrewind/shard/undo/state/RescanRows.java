@@ -14,6 +14,7 @@ import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.ShardReader;
 
 /** The logged answers of rescans, by rescan id and email id. An email id is a position, so it is unique in its shard. */
@@ -125,7 +126,8 @@ public final class RescanRows {
     private static boolean isNeeded(ShardReader reader, long rescanId) {
         for (ResolvedRepair committed : UndoRows.listCommitted(reader)) {
             if (getRescanId(committed) == rescanId) {
-                return committed.getRescanEndPosition() > reader.getHorizonPosition();
+                return committed.getRescanEndPosition()
+                        > MailboxHorizons.findOldest(reader).position();
             }
         }
         return UndoRows.listActiveStates(reader).stream().anyMatch(state -> getRescanId(state.getRepair()) == rescanId);

@@ -6,6 +6,7 @@ import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
 import org.mailrewind.replay.Diffs;
+import org.mailrewind.shard.machine.Points;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.CommitStages;
@@ -24,7 +25,9 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
         boolean isOpen =
                 committed == null && state.getRepair().getUndo() == undo && state.getStep() != UndoStep.UNDO_STEP_ABORT;
         ResolvedRepair repair = committed != null ? committed : state.getRepair();
-        if ((committed == null && !isOpen) || repair.getRewindPosition() < view.getHorizonPosition()) {
+        if ((committed == null && !isOpen)
+                || repair.getRewindPosition()
+                        < Points.findHorizon(view, repair.getScope()).position()) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
                     "undo " + Diffs.formatUndoId(undo) + " was aborted, or its history has been reclaimed");

@@ -27,6 +27,7 @@ import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.UserFilterDiff;
 import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 import org.mailrewind.shard.undo.state.RescanRows;
@@ -102,13 +103,15 @@ public final class MailboxReplayer {
         this.id = mailbox.getId();
         this.address = address;
         this.initialCutover = mailbox.getLastCutover();
-        List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(plan.getStartPosition());
-        this.oldFilter = new PlanFilter(plan);
-        this.newFilter = new PlanFilter(plan);
+        ReplayPlan replayPlan =
+                plan.getReplayPlan(address).limitToHorizon(mailbox.getHorizon().position());
+        List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(replayPlan.getStartPosition());
+        this.oldFilter = new PlanFilter(plan, replayPlan);
+        this.newFilter = new PlanFilter(plan, replayPlan);
         this.hasCutoverInWindow =
                 layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
-        this.replay = new MailboxReplay(
-                plan.getReplayPlan(address), oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
+        this.replay =
+                new MailboxReplay(replayPlan, oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
         for (HistoryRecord entry : layoutEntries) {
             variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
                     + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();

@@ -14,6 +14,7 @@ import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RepairFilter;
+import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 
@@ -42,9 +43,9 @@ final class PlanFilter implements RepairFilter {
     private @Nullable RepairEvaluator evaluator;
     private LongSet previouslyChangedEmailIds = LongSets.EMPTY_SET;
 
-    PlanFilter(ShardPlan plan) {
+    PlanFilter(ShardPlan plan, ReplayPlan mailboxPlan) {
         this.plan = plan;
-        this.repairedIds = new RepairedIds(plan.getStartPosition());
+        this.repairedIds = new RepairedIds(mailboxPlan);
         // A dormant mailbox has no catch-up, and its diff must still install the repair's script.
         this.userFilter = plan.hasUserFilter() ? new UserFilterReplay(plan, repairedIds) : null;
     }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.replay.DeliveryOutline;
+import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 import org.mailrewind.store.StoredMailbox;
@@ -33,6 +34,9 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
 
     private final long startPosition;
 
+    /** A correction follows it, so that every replay which has the cutover in its window has the correction there too. */
+    private final long spanStartPosition;
+
     /** The live rows of a user's script that do not count, although those of the site filter may. */
     private final Set<RowKey> removedUserRows = new HashSet<>(0);
 
@@ -42,9 +46,10 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
     private final LongSet discardedPositions = new LongOpenHashSet(0);
     private final Long2ObjectMap<ReplayedId> idsByHash = new Long2ObjectOpenHashMap<>(0);
 
-    /** @param startPosition the position after which the replay begins */
-    RepairedIds(long startPosition) {
-        this.startPosition = startPosition;
+    /** @param plan the mailbox's own */
+    RepairedIds(ReplayPlan plan) {
+        startPosition = plan.getStartPosition();
+        spanStartPosition = Math.max(startPosition, plan.findSpanStart(plan.getOpenRepair()));
     }
 
     @Override
@@ -120,7 +125,8 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
         }
         for (long hash : unstoredHashes) {
             ReplayedId id = findLatest(hash, null);
-            corrections.add(new TrackedId(hash, startPosition + 1, id.timeMs(), id.timeMs(), undo, 0, id.position()));
+            corrections.add(
+                    new TrackedId(hash, spanStartPosition + 1, id.timeMs(), id.timeMs(), undo, 0, id.position()));
         }
         return corrections;
     }
@@ -135,7 +141,7 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
         TrackedId validRow = isValid(rows.getLast()) ? rows.getLast() : null;
         ReplayedId id = findLatest(live.hash(), validRow);
         if (id.timeMs() != live.timeMs() || id.position() != live.trackingPosition()) {
-            long position = Math.max(live.position(), startPosition) + 1;
+            long position = Math.max(live.position(), spanStartPosition) + 1;
             corrections.add(new TrackedId(
                     live.hash(),
                     position,

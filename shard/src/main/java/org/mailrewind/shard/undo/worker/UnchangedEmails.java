@@ -101,7 +101,8 @@ final class UnchangedEmails {
         Map<EmailId, UnchangedEmail> emailsById = new TreeMap<>();
         replayed.forEach(email -> emailsById.put(email.emailId(), email));
         PositionRange range = ShardPlan.getRescanRange(undo.repair());
-        try (HistoryCursor history = mailbox.getHistory().openOutlines(range.after())) {
+        try (HistoryCursor history = mailbox.getHistory()
+                .openOutlines(Math.max(range.after(), mailbox.getHorizon().position()))) {
             history.forEachRemaining(record -> {
                 onRecordRead.run();
                 if (record.getVerb().hasDeliver() && range.contains(record.getPosition())) {

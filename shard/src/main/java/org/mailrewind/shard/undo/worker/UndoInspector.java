@@ -128,10 +128,11 @@ public final class UndoInspector {
             Set<EmailId> changed = diff.getChangesList().stream()
                     .map(change -> new EmailId(change.getEmailId()))
                     .collect(Collectors.toSet());
-            LongList positions = listPositionsAfter(Math.min(repair.getRewindPosition(), livePosition));
+            long rewindPosition =
+                    Math.max(repair.getRewindPosition(), mailbox.getHorizon().position());
+            LongList positions = listPositionsAfter(Math.min(rewindPosition, livePosition));
             SampledMailbox sample = new SampledMailbox(live, viewRecords(positions), diff, MAX_LISTED_MESSAGE_COUNT);
-            result.addAllSnapshot(
-                    listFolders(rewindTo(sample, positions, repair.getRewindPosition()), sample, changed));
+            result.addAllSnapshot(listFolders(rewindTo(sample, positions, rewindPosition), sample, changed));
             InMemoryMailbox timeline = rewindTo(sample, positions, livePosition);
             result.addAllLive(listFolders(timeline, sample, changed));
             DiffApplier.apply(timeline, diff);

@@ -32,6 +32,9 @@ import org.mailrewind.systemtests.reference.Rule;
 
 /** One seed: a new shard whose mailboxes each get a random history, under one random sequence of undos. */
 final class Scenario {
+    private static final List<FeatureLevel> EARLIER_LEVELS =
+            List.of(FeatureLevel.values()).subList(0, FeatureLevel.LATEST.ordinal());
+
     static final int HISTORY_COUNT = 25;
 
     private final SteppedShard shard;
@@ -62,8 +65,7 @@ final class Scenario {
         Choices choices = new Choices(seed);
         int maxInlineChangeCount = choices.pickOne(List.of(0, 2, 256, 256));
         var options = new UndoOptions(1, choices.withPercent(75) ? 64 << 20 : 0, maxInlineChangeCount);
-        FeatureLevel level =
-                choices.withPercent(30) ? choices.pickOne(List.of(FeatureLevel.values())) : FeatureLevel.LATEST;
+        FeatureLevel level = choices.withPercent(30) ? choices.pickOne(EARLIER_LEVELS) : FeatureLevel.LATEST;
         try (SteppedShard shard = new SteppedShard(directory, options, level)) {
             Scenario scenario = new Scenario(shard, choices, disabledRules, statistics);
             scenario.expiresHistory = seed < 0;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +124,38 @@ class UndoRetentionIT {
     }
 
     @Test
+    void skippedMailboxesStayRepairableUntilTheyAreReleased() throws Exception {
+        String released = CLUSTER.createMailbox();
+        String other = CLUSTER.createMailbox();
+        operator.setFilter(Scripts.DISCARD);
+        String point =
+                CLUSTER.run("undo", "rewind", "--to", "0s").required("to").asText();
+        for (String recipient : List.of(address, released, other)) {
+            CLUSTER.deliver(recipient, "discarded");
+        }
+        String repair = CLUSTER.writeFile(Scripts.INBOX);
+        CLUSTER.run("undo", "repair", "--filter", repair);
+        CLUSTER.run("undo", "replay", "--skip", address, "--skip", released);
+        CLUSTER.run("undo", "commit");
+        waitUntil(
+                "the other history is reclaimed",
+                () -> operator.listVerbs(other).isEmpty());
+        waitUntil("the status warns", () -> readWarnings().contains(address));
+
+        CLUSTER.run("undo", "release", "--mailbox", released);
+        waitUntil(
+                "the released history is reclaimed",
+                () -> operator.listVerbs(released).isEmpty());
+        CLUSTER.run("undo", "run", "--to", point, "--mailbox", address, "--filter", repair, "--yes");
+
+        try (ImapUser user = new ImapUser(CLUSTER, address)) {
+            user.runCommands("SELECT INBOX");
+            assertThat(user.session.runImap("FETCH 1 BODY.PEEK[TEXT]")).contains("The body of \"discarded\".");
+        }
+        waitUntil("the warning ends", () -> !readWarnings().contains("has skipped"));
+    }
+
+    @Test
     void expiredPointIsRefusedWithTheOldestPossibleOne(@TempDir Path browserDirectory) throws Exception {
         String point = CLUSTER.createSnapshot();
         Instant beforeDelivery = Instant.now();
@@ -143,6 +176,10 @@ class UndoRetentionIT {
             browser.waitForText("[role='alert']", "has been reclaimed; the oldest possible rewind point is");
             assertThat(browser.getValue("to")).isEqualTo(point);
         }
+    }
+
+    private static String readWarnings() throws IOException {
+        return CLUSTER.run("cluster", "status").required("warnings").toString();
     }
 
     private int countVerbs() throws IOException, InterruptedException {
