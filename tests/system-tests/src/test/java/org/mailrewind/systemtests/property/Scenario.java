@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.GetHistory;
@@ -32,8 +33,9 @@ import org.mailrewind.systemtests.reference.Rule;
 
 /** One seed: a new shard whose mailboxes each get a random history, under one random sequence of undos. */
 final class Scenario {
-    private static final List<FeatureLevel> EARLIER_LEVELS =
-            List.of(FeatureLevel.values()).subList(0, FeatureLevel.LATEST.ordinal());
+    private static final List<FeatureLevel> EARLIER_LEVELS = Stream.of(FeatureLevel.values())
+            .filter(level -> level != FeatureLevel.LATEST)
+            .toList();
 
     static final int HISTORY_COUNT = 25;
 
