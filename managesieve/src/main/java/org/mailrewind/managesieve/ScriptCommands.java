@@ -22,7 +22,7 @@ import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
 
 /** The commands that read and change the scripts of a session's mailbox (RFC 5804 2.5 to 2.12). */
-final class ScriptCommands {
+final class ScriptCommands implements ScriptChecker.StoredScripts<CommandException> {
     private final ManageSieveServer server;
     private final Login login;
     private final String clientAddress;
@@ -49,17 +49,16 @@ final class ScriptCommands {
         switch (command.type()) {
             case LISTSCRIPTS -> data = formatScriptList(listScripts());
             case GETSCRIPT -> {
-                data = Responses.formatLiteral(sendRequest(request.setGetScript(arguments.getFirst()))
-                                .getScriptSource())
+                data = Responses.formatLiteral(readSource(arguments.getFirst()))
                         + "\r\n";
                 if (!memory.tryGrow(4L * data.length())) {
                     throw createUnavailableError();
                 }
             }
             case HAVESPACE -> checkSpace(arguments.getFirst(), arguments.getLast());
-            case CHECKSCRIPT -> checkSyntax(arguments.getFirst());
+            case CHECKSCRIPT -> checkSyntax("", arguments.getFirst());
             case PUTSCRIPT -> {
-                checkSyntax(arguments.getLast());
+                checkSyntax(arguments.getFirst(), arguments.getLast());
                 sendRequest(request.setPutScript(
                         PutScript.newBuilder().setName(arguments.getFirst()).setSource(arguments.getLast())));
             }
@@ -73,7 +72,13 @@ final class ScriptCommands {
         return data + Responses.formatOk("Done");
     }
 
-    private ScriptSet listScripts() throws CommandException {
+    @Override
+    public String readSource(String name) throws CommandException {
+        return sendRequest(MailboxRequest.newBuilder().setGetScript(name)).getScriptSource();
+    }
+
+    @Override
+    public ScriptSet listScripts() throws CommandException {
         return sendRequest(MailboxRequest.newBuilder().setListScripts(true)).getScripts();
     }
 
@@ -93,27 +98,26 @@ final class ScriptCommands {
         } catch (IllegalArgumentException e) {
             throw CommandException.createRefusal("", "Expected a valid script name and a size in bytes");
         }
-        List<ScriptEntry> others = listScripts().getScriptsList().stream()
-                .filter(script -> !script.getName().equals(name))
-                .toList();
+        ScriptSet scripts = listScripts();
+        ScriptEntry replaced = ScriptSets.findScript(scripts, name);
+        long extraBytes = sizeBytes - (replaced == null ? 0 : replaced.getSizeBytes());
         if (sizeBytes > ScriptSets.MAX_SCRIPT_BYTES) {
             throw CommandException.createRefusal(
                     "QUOTA/MAXSIZE", "A script must not exceed " + ScriptSets.MAX_SCRIPT_BYTES + " bytes");
         }
-        if (others.size() >= ScriptSets.MAX_SCRIPT_COUNT) {
+        if (replaced == null && scripts.getScriptsCount() >= ScriptSets.MAX_SCRIPT_COUNT) {
             throw CommandException.createRefusal(
                     "QUOTA/MAXSCRIPTS", "A mailbox can have " + ScriptSets.MAX_SCRIPT_COUNT + " scripts");
         }
-        if (sizeBytes + others.stream().mapToLong(ScriptEntry::getSizeBytes).sum() > ScriptSets.MAX_TOTAL_BYTES) {
+        if (extraBytes > 0 && ScriptSets.sumSizeBytes(scripts) + extraBytes > ScriptSets.MAX_TOTAL_BYTES) {
             throw CommandException.createRefusal(
                     "QUOTA", "A mailbox's scripts must not exceed " + ScriptSets.MAX_TOTAL_BYTES + " bytes together");
         }
     }
 
-    private void checkSyntax(String source) throws CommandException {
+    private void checkSyntax(String name, String source) throws CommandException {
         try {
-            var _ = ScriptChecker.runCheck(
-                    getAddress(), memory -> UserScript.compileNew(source, server.hasRelay(), memory));
+            ScriptChecker.checkUserScript(getAddress(), name, source, server.hasRelay(), this);
         } catch (SieveSyntaxException | MemoryMeter.LimitExceededException e) {
             // Roundcube's editor marks the line of an error that has "line N:".
             String message = String.valueOf(e.getMessage()).replaceFirst(", column", ": column");

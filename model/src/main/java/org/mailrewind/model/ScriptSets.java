@@ -24,6 +24,12 @@ public final class ScriptSets {
 
     private ScriptSets() {}
 
+    public static long sumSizeBytes(ScriptSet scripts) {
+        return scripts.getScriptsList().stream()
+                .mapToLong(ScriptEntry::getSizeBytes)
+                .sum();
+    }
+
     /** Throws {@link IllegalArgumentException} if no script may have {@code name}. */
     public static void validateName(String name) {
         if (!NAME.matcher(name).matches()) {

@@ -1,5 +1,12 @@
 package org.mailrewind.sieve;
 
+import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.model.proto.ScriptEntry;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -23,7 +30,58 @@ public final class ScriptChecker {
         T compileScript(LongConsumer memory) throws SieveSyntaxException;
     }
 
+    /** A mailbox's present scripts. */
+    public interface StoredScripts<E extends Exception> {
+        ScriptSet listScripts() throws E;
+
+        String readSource(String name) throws E;
+    }
+
     private ScriptChecker() {}
+
+    /**
+     * Checks a user's script, and that it fits the {@link ProgramLimits} with the stored scripts that it includes. Throws as
+     * {@link #runCheck} does.
+     *
+     * @param name that of the script which {@code source} replaces, or empty
+     */
+    public static <E extends Exception> void checkUserScript(
+            Object owner, String name, String source, boolean hasRelay, StoredScripts<E> stored)
+            throws SieveSyntaxException, E {
+        ProgramLimits limits = new ProgramLimits();
+        Queue<String> pendingNames = new ArrayDeque<>(addScript(owner, source, hasRelay, limits));
+        if (pendingNames.isEmpty()) {
+            return;
+        }
+        Set<String> uncheckedNames = stored.listScripts().getScriptsList().stream()
+                .map(ScriptEntry::getName)
+                .filter(storedName -> !storedName.equals(name))
+                .collect(Collectors.toCollection(HashSet::new));
+        while (!pendingNames.isEmpty()) {
+            String includedName = pendingNames.remove();
+            if (uncheckedNames.remove(includedName)) {
+                try {
+                    pendingNames.addAll(addScript(owner, stored.readSource(includedName), true, limits));
+                } catch (SieveSyntaxException e) {
+                    throw new SieveSyntaxException(1, 1, "in the included script \"" + includedName + "\": " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    /** Returns the names that {@code source} includes. */
+    private static Set<String> addScript(Object owner, String source, boolean hasRelay, ProgramLimits limits)
+            throws SieveSyntaxException {
+        return runCheck(owner, memory -> {
+            UserScript script = UserScript.compileNew(source, hasRelay, memory);
+            try {
+                limits.addScript(script);
+            } catch (ProgramLimits.ExceededException e) {
+                throw new SieveSyntaxException(1, 1, String.valueOf(e.getMessage()));
+            }
+            return script.getIncludedNames();
+        });
+    }
 
     /**
      * Blocks until {@code check} has run, after the earlier ones of {@code owner}. Its memory is reserved only meanwhile.

@@ -63,6 +63,7 @@ public final class Keys {
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     public static final char FAMILY_MEMBER = 'a'; // family id, message id
     static final char RECENT_DELIVERY = 'f'; // sender hash, size; the value is the time from which it expires
+    static final char FILTER_USAGE = 'i';
     // The values of the next two start with the position of the verb that ended their use, or zero.
     static final char SCRIPT_SOURCE = 'o'; // version
     static final char SCRIPT_SET = 'p'; // position

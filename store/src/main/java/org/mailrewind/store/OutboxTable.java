@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import org.mailrewind.model.proto.OutgoingKind;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.util.Objects;
@@ -90,7 +91,25 @@ public final class OutboxTable {
             OutboxQueue.removeEntry(mailbox.rows, key, entry);
             stored.setMail(OutgoingMail.newBuilder().setAction(action));
         }
-        mailbox.rows.put(STATE, key, stored.build().toByteArray());
+        byte[] previous = mailbox.rows.get(STATE, key);
+        if (previous != null) {
+            countRow(key, previous, -1);
+        }
+        byte[] value = stored.build().toByteArray();
+        mailbox.rows.put(STATE, key, value);
+        countRow(key, value, 1);
+    }
+
+    /** Adds an entry's row to the {@link FilterUsage} if {@code sign} is 1, and subtracts it if that is -1. */
+    void countRow(byte[] key, byte[] value, int sign) {
+        OutboxEntry entry = decodeEntry(value);
+        boolean isQueuedReply = entry.getState() == OutboxState.OUTBOX_STATE_QUEUED
+                && entry.getMail().getAction().getKind() != OutgoingKind.OUTGOING_KIND_FORWARD;
+        FilterUsage.addBytes(
+                mailbox,
+                isQueuedReply ? FilterUsage.Kind.QUEUED_REPLIES : FilterUsage.Kind.OTHER_OUTBOX_ENTRIES,
+                entry.getQueuePosition(),
+                sign * ((long) key.length + value.length));
     }
 
     /** Starts the period of a vacation reply (RFC 5230 4.2), and returns false if that of an earlier one still runs. */

@@ -114,7 +114,14 @@ public final class Reclaimer {
                                 fields.readOrdered(),
                                 UploadTable.Upload.decode(value).chunkCount());
             case Keys.STAGED_RECORD -> shard.counters.retainedBytes -= CopyRecords.getRetainedBytes(key, value);
-            case Keys.OUTBOX_ENTRY -> OutboxQueue.removeEntry(rows, key, OutboxTable.decodeEntry(value));
+            case Keys.OUTBOX_ENTRY -> {
+                OutboxQueue.removeEntry(rows, key, OutboxTable.decodeEntry(value));
+                new OutboxTable(new StoredMailbox(shard, rows, id, head)).countRow(key, value, -1);
+            }
+            case Keys.SCRIPT_SOURCE, Keys.SCRIPT_SET ->
+                new ScriptTable(new StoredMailbox(shard, rows, id, head)).countRow(value, -1);
+            case Keys.TRACKED_ID ->
+                new TrackedIdTable(new StoredMailbox(shard, rows, id, head)).countDeletion(key, value);
             case Keys.FOLLOW_UP -> {
                 long undo = fields.readOrdered();
                 if (!fields.hasRemaining()) {

@@ -37,8 +37,8 @@ public final class ScriptTable {
 
     /** Returns the set that the verb at {@code position} created, or the empty set if it created none. */
     public ScriptSet readSet(long position) {
-        Decoder row = position == 0 ? null : findContent(Keys.SCRIPT_SET, position);
-        return row == null ? ScriptSet.getDefaultInstance() : row.readMessage(ScriptSet.parser());
+        byte[] row = position == 0 ? null : mailbox.rows.get(STATE, getKey(Keys.SCRIPT_SET, position));
+        return row == null ? ScriptSet.getDefaultInstance() : openContent(row).readMessage(ScriptSet.parser());
     }
 
     /** Returns the result of {@link #getCurrentPosition} after the verb at {@code position}, which must not precede the horizon. */
@@ -58,7 +58,7 @@ public final class ScriptTable {
 
     /** Returns the source of a script in a retained set. */
     public String readSource(long version) {
-        return new String(getContent(Keys.SCRIPT_SOURCE, version), UTF_8);
+        return new String(openContent(getRow(Keys.SCRIPT_SOURCE, version)).readRemaining(), UTF_8);
     }
 
     /** Returns whether the source of any script in a retained set matches {@code predicate}. */
@@ -107,29 +107,33 @@ public final class ScriptTable {
     }
 
     private void setEndPosition(char tag, long position, long endPosition) {
-        putRow(tag, position, endPosition, getContent(tag, position));
+        byte[] previous = getRow(tag, position);
+        countRow(previous, -1);
+        countRow(putRow(tag, position, endPosition, openContent(previous).readRemaining()), 1);
     }
 
-    private void putRow(char tag, long position, long endPosition, byte[] content) {
-        mailbox.rows.put(
-                STATE,
-                getKey(tag, position),
-                new Encoder().putVarint(endPosition).putRaw(content).build());
+    /** Adds a replaced row to the {@link FilterUsage} if {@code sign} is 1, and subtracts it if that is -1. */
+    void countRow(byte[] value, int sign) {
+        FilterUsage.addBytes(
+                mailbox, FilterUsage.Kind.REPLACED_SCRIPTS, new Decoder(value).readVarint(), (long) sign * value.length);
     }
 
-    private byte[] getContent(char tag, long position) {
-        Decoder row = findContent(tag, position);
-        if (row == null) {
-            throw new IllegalStateException("mailbox " + mailbox.id + " has no script row " + tag + position);
-        }
-        return row.readRemaining();
+    /** Returns the row's value. */
+    private byte[] putRow(char tag, long position, long endPosition, byte[] content) {
+        byte[] value = new Encoder().putVarint(endPosition).putRaw(content).build();
+        mailbox.rows.put(STATE, getKey(tag, position), value);
+        return value;
     }
 
-    private @Nullable Decoder findContent(char tag, long position) {
+    private byte[] getRow(char tag, long position) {
         byte[] value = mailbox.rows.get(STATE, getKey(tag, position));
         if (value == null) {
-            return null;
+            throw new IllegalStateException("mailbox " + mailbox.id + " has no script row " + tag + position);
         }
+        return value;
+    }
+
+    private static Decoder openContent(byte[] value) {
         Decoder in = new Decoder(value);
         in.readVarint();
         return in;

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.util.Collection;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.time.Duration;
@@ -19,6 +20,9 @@ import org.mailrewind.store.kv.Rows;
 public final class TrackedIdTable {
     /** A row outlives the horizon by the longest window of a {@code duplicate} test. */
     static final long LIFETIME_MS = Duration.ofDays(7).toMillis();
+
+    /** The key and the value of a delivery's row. */
+    private static final long ROW_SIZE_BYTES = 32;
 
     /**
      * One row.
@@ -41,10 +45,12 @@ public final class TrackedIdTable {
         }
     }
 
+    private final StoredMailbox owner;
     private final Rows rows;
     private final MailboxId mailbox;
 
     public TrackedIdTable(StoredMailbox mailbox) {
+        this.owner = mailbox;
         this.rows = mailbox.rows;
         this.mailbox = mailbox.id;
     }
@@ -72,7 +78,7 @@ public final class TrackedIdTable {
     public @Nullable TrackedId findLatest(long idHash, long position, Predicate<TrackedId> predicate) {
         try (Cursor cursor = rows.scan(STATE, getKey(idHash, position - 1), getKey(idHash, 0))) {
             while (cursor.next()) {
-                TrackedId row = decodeRow(cursor);
+                TrackedId row = decodeRow(cursor.getKey(), cursor.getValue());
                 if (predicate.test(row)) {
                     return row;
                 }
@@ -85,13 +91,25 @@ public final class TrackedIdTable {
     public void visitRows(Consumer<TrackedId> visitor) {
         try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.TRACKED_ID))) {
             while (cursor.next()) {
-                visitor.accept(decodeRow(cursor));
+                visitor.accept(decodeRow(cursor.getKey(), cursor.getValue()));
             }
         }
     }
 
-    public void putId(long idHash, long position, long timeMs) {
-        putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, 0, position));
+    /** Stores the distinct ids that the delivery at {@code position} tracks. */
+    public void putIds(Collection<Long> idHashes, long position, long timeMs) {
+        for (long idHash : idHashes) {
+            putRow(new TrackedId(idHash, position, timeMs, timeMs, 0, 0, position));
+        }
+        FilterUsage.addBytes(owner, FilterUsage.Kind.TRACKED_IDS, position, ROW_SIZE_BYTES * idHashes.size());
+    }
+
+    /** Subtracts a deleted row from the {@link FilterUsage}, which has no corrections. */
+    void countDeletion(byte[] key, byte[] value) {
+        TrackedId row = decodeRow(key, value);
+        if (!row.isCorrection()) {
+            FilterUsage.addBytes(owner, FilterUsage.Kind.TRACKED_IDS, row.position(), -ROW_SIZE_BYTES);
+        }
     }
 
     public void putRow(TrackedId row) {
@@ -105,11 +123,11 @@ public final class TrackedIdTable {
         rows.put(STATE, getKey(row.hash(), row.position()), value.build());
     }
 
-    private static TrackedId decodeRow(Cursor cursor) {
-        Decoder key = Keys.decode(cursor.getKey());
+    private static TrackedId decodeRow(byte[] rowKey, byte[] rowValue) {
+        Decoder key = Keys.decode(rowKey);
         long hash = key.readOrdered();
         long position = Long.MAX_VALUE - key.readOrdered();
-        Decoder value = new Decoder(cursor.getValue());
+        Decoder value = new Decoder(rowValue);
         long expiryStartMs = value.readVarint();
         if (!value.hasRemaining()) {
             return new TrackedId(hash, position, expiryStartMs, expiryStartMs, 0, 0, position);

@@ -125,7 +125,7 @@ final class Arguments {
         return source;
     }
 
-    private static ApiException describeSyntaxError(SieveSyntaxException error) {
+    static ApiException describeSyntaxError(SieveSyntaxException error) {
         return ApiException.invalid(String.valueOf(error.getMessage()))
                 .with("line", error.getLine())
                 .with("column", error.getColumn());

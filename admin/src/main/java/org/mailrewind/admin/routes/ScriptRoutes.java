@@ -1,5 +1,7 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.sieve.SieveSyntaxException;
+import org.mailrewind.sieve.ScriptChecker;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletionException;
 import org.mailrewind.admin.http.Fields;
@@ -18,6 +20,18 @@ import org.mailrewind.model.proto.ScriptSet;
  * @param hasRelay whether scripts may send mail
  */
 public record ScriptRoutes(Backend backend, boolean hasRelay) {
+    private record MailboxScripts(Backend backend, String address) implements ScriptChecker.StoredScripts<RuntimeException> {
+        @Override
+        public ScriptSet listScripts() {
+            return backend.callMailbox(address, MailboxRequest.newBuilder().setListScripts(true)).getScripts();
+        }
+
+        @Override
+        public String readSource(String name) {
+            return backend.callMailbox(address, MailboxRequest.newBuilder().setGetScript(name)).getScriptSource();
+        }
+    }
+
     public void register(Router router) {
         router.addQuery("/mailboxes/{address}/scripts", request -> listScripts(getAddress(request)));
         // A script holds a user's own text, as an email does.
@@ -28,9 +42,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private JsonNode listScripts(String address) {
-        ScriptSet scripts = backend.callMailbox(
-                        address, MailboxRequest.newBuilder().setListScripts(true))
-                .getScripts();
+        ScriptSet scripts = new MailboxScripts(backend, address).listScripts();
         return Json.createObject(
                         "scripts",
                         Json.toArray(
@@ -48,10 +60,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
                 .put("name", name)
                 .put(
                         "source",
-                        backend.callMailbox(
-                                        getAddress(request),
-                                        MailboxRequest.newBuilder().setGetScript(name))
-                                .getScriptSource());
+                        new MailboxScripts(backend, getAddress(request)).readSource(name));
     }
 
     private JsonNode putScript(Request request) throws InterruptedException {
@@ -62,7 +71,12 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
                 .setActivate(fields.getBoolean("activate", false))
                 .build();
         ScriptSets.validateName(put.getName());
-        Arguments.checkUserScript(put.getSource(), hasRelay);
+        try {
+            ScriptChecker.checkUserScript(
+                    Arguments.class, put.getName(), put.getSource(), hasRelay, new MailboxScripts(backend, getAddress(request)));
+        } catch (SieveSyntaxException e) {
+            throw Arguments.describeSyntaxError(e);
+        }
         return changeScripts(
                 request,
                 "sieve put",

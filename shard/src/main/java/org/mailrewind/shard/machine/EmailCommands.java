@@ -1,5 +1,8 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.FilterUsage;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.util.List;
@@ -146,8 +149,8 @@ public final class EmailCommands {
             for (OutgoingMail mail : command.getOutgoingMailList()) {
                 new OutboxCommands(log).queueMail(emailId, mail);
             }
-            for (long idHash : command.getTrackedIdHashesList()) {
-                new TrackedIdTable(mailbox).putId(idHash, shard.getPosition(), shard.getTimeMs());
+            if (command.getTrackedIdHashesCount() > 0) {
+                trackIds(command);
             }
         }
         return MailboxResponse.newBuilder()
@@ -186,6 +189,16 @@ public final class EmailCommands {
             }
         }
         return true;
+    }
+
+    /** At the mailbox's limit only the site filter's ids are stored, so a user's {@code duplicate} test errs towards false. */
+    private void trackIds(MailboxCommand command) {
+        Set<Long> idHashes = new LinkedHashSet<>(command.getTrackedIdHashesList());
+        List<Long> userHashes = command.getUserFilter().getTrackedIdHashesList();
+        if (!userHashes.isEmpty() && FilterUsage.isAtLimit(mailbox, FilterUsage.Kind.TRACKED_IDS)) {
+            userHashes.forEach(idHashes::remove);
+        }
+        new TrackedIdTable(mailbox).putIds(idHashes, shard.getPosition(), shard.getTimeMs());
     }
 
     /** A missing target stands for INBOX. The first feature level counts the delivery under the target nevertheless. */

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.FilterUsage;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
@@ -18,6 +19,9 @@ import org.mailrewind.store.StoredMailbox;
 
 /** The requests about a mailbox's Sieve scripts. Each write logs one ChangeScript verb. */
 public final class ScriptCommands {
+    /** A script up to this size is stored whatever the mailbox's history holds, so that its owner can always replace a harmful one. */
+    private static final int SMALL_SCRIPT_BYTES = 8192;
+
     private final VerbLog log;
     private final ScriptTable table;
     private final ScriptSet scripts;
@@ -62,14 +66,25 @@ public final class ScriptCommands {
                 .setActivate(request.getActivate())
                 .setPutSizeBytes(source.size());
         ScriptSet changed = ScriptSets.applyChange(scripts, change.build(), position);
-        Refusals.checkLimit(changed.getScriptsCount(), ScriptSets.MAX_SCRIPT_COUNT, "scripts");
+        // A repair can leave a mailbox above its limits, and its user must still be able to replace a script.
+        ScriptSet allowed = log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                ? scripts
+                : ScriptSet.getDefaultInstance();
+        if (changed.getScriptsCount() > allowed.getScriptsCount()) {
+            Refusals.checkLimit(changed.getScriptsCount(), ScriptSets.MAX_SCRIPT_COUNT, "scripts");
+        }
         checkSize("the script", source.size(), ScriptSets.MAX_SCRIPT_BYTES);
-        checkSize(
-                "the mailbox's scripts",
-                changed.getScriptsList().stream()
-                        .mapToLong(ScriptEntry::getSizeBytes)
-                        .sum(),
-                ScriptSets.MAX_TOTAL_BYTES);
+        if (ScriptSets.sumSizeBytes(changed) > ScriptSets.sumSizeBytes(allowed)) {
+            checkSize("the mailbox's scripts", ScriptSets.sumSizeBytes(changed), ScriptSets.MAX_TOTAL_BYTES);
+        }
+        if (source.size() > SMALL_SCRIPT_BYTES
+                && FilterUsage.isAtLimit(log.mailbox(), FilterUsage.Kind.REPLACED_SCRIPTS)) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_OVER_QUOTA,
+                    "the mailbox's history has " + (FilterUsage.MAX_BYTES >> 20)
+                            + " MiB of replaced scripts; until they expire, a script may have " + SMALL_SCRIPT_BYTES
+                            + " bytes");
+        }
         table.putSource(position, source);
         return change;
     }

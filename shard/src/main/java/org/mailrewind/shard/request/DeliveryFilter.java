@@ -1,5 +1,8 @@
 package org.mailrewind.shard.request;
 
+import org.mailrewind.model.proto.OutgoingMail;
+import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.store.FilterUsage;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -158,6 +161,7 @@ final class DeliveryFilter {
                         this::testFolder,
                         duplicates),
                 memory);
+        result = limitReplies(result, siteVerdict);
         int[] error = result.error().codePoints().limit(MAX_ERROR_CODE_POINTS).toArray();
         UserFilterRun.Builder run = UserFilterRun.newBuilder()
                 .setTimeMs(program.mayReadTime() ? timeMs : 0)
@@ -170,6 +174,24 @@ final class DeliveryFilter {
         }
         command.setVerdict(result.verdict()).setUserFilter(run).addAllOutgoingMail(result.outgoingMail());
         addDuplicateTests(duplicates);
+    }
+
+    /** While the mailbox's outbox is at its limit, it takes no further text. An email that is not rejected is kept. */
+    private FilterChain.Result limitReplies(FilterChain.Result result, Verdict siteVerdict) {
+        if (result.outgoingMail().stream().allMatch(DeliveryFilter::isForward)
+                || !FilterUsage.isAtLimit(mailbox, FilterUsage.Kind.QUEUED_REPLIES)) {
+            return result;
+        }
+        boolean isRejected = result.listActions().stream()
+                .anyMatch(action -> action.getKind() == OutgoingKind.OUTGOING_KIND_REJECTION);
+        return new FilterChain.Result(
+                isRejected ? siteVerdict : result.verdict(),
+                result.outgoingMail().stream().filter(DeliveryFilter::isForward).toList(),
+                "no reply is sent while " + (FilterUsage.MAX_BYTES >> 20) + " MiB of the mailbox's replies are queued");
+    }
+
+    private static boolean isForward(OutgoingMail mail) {
+        return mail.getAction().getKind() == OutgoingKind.OUTGOING_KIND_FORWARD;
     }
 
     /** Returns the site filter's verdict in a result of {@link #runFilters}. */

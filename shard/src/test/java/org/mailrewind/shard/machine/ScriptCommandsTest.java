@@ -1,5 +1,17 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.FilterUsage;
+import com.google.protobuf.ByteString;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.putScript;
@@ -73,6 +85,77 @@ class ScriptCommandsTest extends ShardFixture {
         shard.expireHistory();
         assertThatThrownBy(() -> readSource(firstVersion)).isInstanceOf(IllegalStateException.class);
         assertThat(readSource(readScripts().getScripts(0).getVersion())).isEqualTo("# second");
+    }
+
+    @Test
+    void replacedScriptsAreRetainedBytesUpToALimit() {
+        String source = " ".repeat(ScriptSets.MAX_SCRIPT_BYTES);
+        for (long sizeBytes = 0; sizeBytes <= FilterUsage.MAX_BYTES + source.length(); sizeBytes += source.length()) {
+            if (shard.tryWrite(putScript("a", source, false)).hasFailure()) {
+                break;
+            }
+        }
+        assertRefusal(putScript("b", source, false), FailureCode.FAILURE_CODE_OVER_QUOTA);
+        assertThat(shard.read(ShardView::getRetainedBytes)).isGreaterThan(FilterUsage.MAX_BYTES);
+        shard.write(putScript("a", "keep;", true));
+
+        shard.expireHistory();
+        assertThat(shard.read(ShardView::getRetainedBytes)).isZero();
+        shard.write(putScript("b", source, false));
+    }
+
+    @Test
+    void rowsFromBelowLevel5AreNeverCounted() throws IOException {
+        startShardAt(FeatureLevel.RELEASE_0_4);
+        shard.write(putScript("a", " ".repeat(100_000), false));
+        shard.write(putScript("a", " ".repeat(10_000), false));
+        deliverWithOutgoingMail("old");
+        long oldBytes = shard.read(ShardView::getRetainedBytes);
+        assertThat(oldBytes).isLessThan(1000);
+        shard.featureLevel = FeatureLevel.LATEST;
+        shard.write(putScript("a", "", false));
+        deliverWithOutgoingMail("new");
+        assertThat(shard.read(ShardView::getRetainedBytes) - oldBytes).isBetween(10_000L + 20_000 + 3200, 35_000L);
+
+        shard.control(ControlRequest.newBuilder()
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress(Requests.ADDRESS).setOperationId(1)));
+        shard.expireHistory();
+        shard.expireHistory();
+        assertThat(shard.read(ShardView::getRetainedBytes)).isZero();
+        assertThat(shard.dumpRows(Family.STATE)).hasSize(1);
+    }
+
+    @Test
+    void mailboxAboveItsLimitsCanReplaceAScript() {
+        // As after a repair.
+        shard.execute(transaction -> {
+            ScriptSet.Builder scripts = ScriptSet.newBuilder();
+            StoredMailbox mailbox = transaction.findMailbox(TestShard.MAILBOX);
+            for (int index = 0; index <= ScriptSets.MAX_SCRIPT_COUNT; index++) {
+                scripts.addScriptsBuilder().setName("s" + (100 + index)).setVersion(1000).setSizeBytes(20_000);
+            }
+            new ScriptTable(mailbox).putSource(1000, ByteString.EMPTY);
+            new ScriptTable(mailbox).replaceSet(scripts.build(), 1000);
+            transaction.putHead(mailbox.id, mailbox.head);
+        });
+
+        shard.write(putScript("s100", " ".repeat(20_000), true));
+        assertRefusal(putScript("s100", " ".repeat(20_001), true), FailureCode.FAILURE_CODE_OVER_QUOTA);
+        assertRefusal(putScript("new", "", false), FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
+    }
+
+    /** Queues a rejection of 20,000 bytes, and tracks 100 ids. */
+    private void deliverWithOutgoingMail(String subject) {
+        Command.Builder command = TestShard.prepare(Requests.deliver(subject), "INBOX");
+        command.getMailboxBuilder()
+                .setScriptPosition(shard.readMailbox(mailbox -> mailbox.head.scriptPosition))
+                .addAllTrackedIdHashes(LongStream.range(0, 100).boxed().toList())
+                .addOutgoingMailBuilder()
+                .setText("x".repeat(20_000))
+                .getActionBuilder()
+                .setKind(OutgoingKind.OUTGOING_KIND_REJECTION)
+                .setRecipient("bob@example.net");
+        assertThat(((MailboxResponse) shard.apply(command)).hasDelivered()).isTrue();
     }
 
     private static MailboxRequest.Builder renameScript(String name, String newName) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.store.FilterUsage;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +115,20 @@ class UserFilterLimitTest extends UserFilterFixture {
 
         runUndo(createFilterRepair("fileinto :copy \"Drafts\";"));
         assertThat(listMessages()).containsExactly("Archive: old", "Drafts: new", "Drafts: old", "INBOX: new");
+    }
+
+    @Test
+    void fullOutboxKeepsTheEmailInsteadOfRejectingIt() {
+        int textLength = 180_000;
+        activateScript("reject \"" + "x".repeat(textLength) + "\";");
+        long maxCount = FilterUsage.MAX_BYTES / textLength + 1;
+        for (int index = 0; index <= maxCount; index++) {
+            deliverWithRetries("email" + index);
+        }
+
+        assertThat(countQueuedMail()).isEqualTo(maxCount);
+        assertThat(listMessages()).containsExactly("INBOX: email" + maxCount);
+        assertThat(runUndo(createFilterRepair("keep;")).getChanges()).isZero();
     }
 
     private void assertIncludesFail(String commands, String expectedError) {
