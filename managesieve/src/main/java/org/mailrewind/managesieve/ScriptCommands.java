@@ -11,6 +11,7 @@ import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.client.proto.RenameScript;
 import org.mailrewind.login.Login;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.OverloadedException;
@@ -19,7 +20,6 @@ import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.sieve.ScriptChecker;
 import org.mailrewind.sieve.SieveSyntaxException;
-import org.mailrewind.sieve.UserScript;
 
 /** The commands that read and change the scripts of a session's mailbox (RFC 5804 2.5 to 2.12). */
 final class ScriptCommands implements ScriptChecker.StoredScripts<CommandException> {
@@ -46,19 +46,19 @@ final class ScriptCommands implements ScriptChecker.StoredScripts<CommandExcepti
         List<String> arguments = command.arguments();
         MailboxRequest.Builder request = MailboxRequest.newBuilder();
         String data = "";
+        String warning = "";
         switch (command.type()) {
             case LISTSCRIPTS -> data = formatScriptList(listScripts());
             case GETSCRIPT -> {
-                data = Responses.formatLiteral(readSource(arguments.getFirst()))
-                        + "\r\n";
+                data = Responses.formatLiteral(readSource(arguments.getFirst())) + "\r\n";
                 if (!memory.tryGrow(4L * data.length())) {
                     throw createUnavailableError();
                 }
             }
             case HAVESPACE -> checkSpace(arguments.getFirst(), arguments.getLast());
-            case CHECKSCRIPT -> checkSyntax("", arguments.getFirst());
+            case CHECKSCRIPT -> warning = checkSyntax("", arguments.getFirst());
             case PUTSCRIPT -> {
-                checkSyntax(arguments.getFirst(), arguments.getLast());
+                warning = checkSyntax(arguments.getFirst(), arguments.getLast());
                 sendRequest(request.setPutScript(
                         PutScript.newBuilder().setName(arguments.getFirst()).setSource(arguments.getLast())));
             }
@@ -69,7 +69,13 @@ final class ScriptCommands implements ScriptChecker.StoredScripts<CommandExcepti
                         RenameScript.newBuilder().setName(arguments.getFirst()).setNewName(arguments.getLast())));
             default -> throw new IllegalArgumentException(command.type() + " is not a script command");
         }
-        return data + Responses.formatOk("Done");
+        return data
+                + (warning.isEmpty() ? Responses.formatOk("Done") : Responses.formatStatus("OK", "WARNINGS", warning));
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return server.authenticator().client().getFeatureLevel();
     }
 
     @Override
@@ -115,9 +121,10 @@ final class ScriptCommands implements ScriptChecker.StoredScripts<CommandExcepti
         }
     }
 
-    private void checkSyntax(String name, String source) throws CommandException {
+    /** Returns a warning, or the empty string. */
+    private String checkSyntax(String name, String source) throws CommandException {
         try {
-            ScriptChecker.checkUserScript(getAddress(), name, source, server.hasRelay(), this);
+            return ScriptChecker.checkUserScript(getAddress(), name, source, server.hasRelay(), this);
         } catch (SieveSyntaxException | MemoryMeter.LimitExceededException e) {
             // Roundcube's editor marks the line of an error that has "line N:".
             String message = String.valueOf(e.getMessage()).replaceFirst(", column", ": column");

@@ -1,21 +1,22 @@
 package org.mailrewind.sieve;
 
-import org.mailrewind.model.proto.ScriptSet;
-import org.mailrewind.model.proto.ScriptEntry;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.OverloadedException;
 import org.mailrewind.model.OwnerSequencer;
+import org.mailrewind.model.proto.ScriptEntry;
+import org.mailrewind.model.proto.ScriptSet;
 
 /** Compiles the scripts that requests bring on threads of its own, because a virtual thread would occupy its carrier. */
 public final class ScriptChecker {
@@ -32,10 +33,15 @@ public final class ScriptChecker {
 
     /** A mailbox's present scripts. */
     public interface StoredScripts<E extends Exception> {
+        /** Returns the cluster's level. */
+        FeatureLevel getFeatureLevel();
+
         ScriptSet listScripts() throws E;
 
         String readSource(String name) throws E;
     }
+
+    private record Summary(Set<String> includedNames, String warning) {}
 
     private ScriptChecker() {}
 
@@ -44,14 +50,17 @@ public final class ScriptChecker {
      * {@link #runCheck} does.
      *
      * @param name that of the script which {@code source} replaces, or empty
+     * @return {@link UserScript#getWarning}
      */
-    public static <E extends Exception> void checkUserScript(
+    public static <E extends Exception> String checkUserScript(
             Object owner, String name, String source, boolean hasRelay, StoredScripts<E> stored)
             throws SieveSyntaxException, E {
         ProgramLimits limits = new ProgramLimits();
-        Queue<String> pendingNames = new ArrayDeque<>(addScript(owner, source, hasRelay, limits));
+        FeatureLevel level = stored.getFeatureLevel();
+        Summary main = addScript(owner, source, hasRelay, level, limits);
+        Queue<String> pendingNames = new ArrayDeque<>(main.includedNames());
         if (pendingNames.isEmpty()) {
-            return;
+            return main.warning();
         }
         Set<String> uncheckedNames = stored.listScripts().getScriptsList().stream()
                 .map(ScriptEntry::getName)
@@ -61,25 +70,28 @@ public final class ScriptChecker {
             String includedName = pendingNames.remove();
             if (uncheckedNames.remove(includedName)) {
                 try {
-                    pendingNames.addAll(addScript(owner, stored.readSource(includedName), true, limits));
+                    pendingNames.addAll(addScript(owner, stored.readSource(includedName), true, level, limits)
+                            .includedNames());
                 } catch (SieveSyntaxException e) {
-                    throw new SieveSyntaxException(1, 1, "in the included script \"" + includedName + "\": " + e.getMessage());
+                    throw new SieveSyntaxException(
+                            1, 1, "in the included script \"" + includedName + "\": " + e.getMessage());
                 }
             }
         }
+        return main.warning();
     }
 
-    /** Returns the names that {@code source} includes. */
-    private static Set<String> addScript(Object owner, String source, boolean hasRelay, ProgramLimits limits)
+    private static Summary addScript(
+            Object owner, String source, boolean hasRelay, FeatureLevel level, ProgramLimits limits)
             throws SieveSyntaxException {
         return runCheck(owner, memory -> {
-            UserScript script = UserScript.compileNew(source, hasRelay, memory);
+            UserScript script = UserScript.compileNew(source, hasRelay, level, memory);
             try {
                 limits.addScript(script);
             } catch (ProgramLimits.ExceededException e) {
                 throw new SieveSyntaxException(1, 1, String.valueOf(e.getMessage()));
             }
-            return script.getIncludedNames();
+            return new Summary(script.getIncludedNames(), script.getWarning());
         });
     }
 

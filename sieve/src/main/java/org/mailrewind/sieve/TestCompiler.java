@@ -20,6 +20,9 @@ import org.mailrewind.sieve.Token.Kind;
 
 /** Compiles tests (RFC 5228 section 5) into conditions, and registers what they read in a {@link ScanPlan}. */
 final class TestCompiler {
+    /** A field's name ends before its first colon. */
+    private static final String ABSENT_HEADER_NAME = ":";
+
     private final TokenReader reader;
     private final ScanPlan.Builder plan;
 
@@ -261,25 +264,32 @@ final class TestCompiler {
     private Function<Evaluation, List<String>> bindFieldNames(List<Token> fields) throws SieveSyntaxException {
         if (reader.hasVariables(fields)) {
             plan.markComputesHeaderName();
-        } else {
-            for (Token field : fields) {
-                checkHeaderName(field);
-            }
-            plan.addUnindexedHeaders(fields.stream().map(Token::text).toList());
+            return reader.bindParser(fields, names -> names);
         }
-        return reader.bindParser(fields, names -> names);
+        List<String> names = new ArrayList<>();
+        for (Token field : fields) {
+            names.add(readHeaderName(field));
+        }
+        plan.addUnindexedHeaders(names);
+        return _ -> names;
     }
 
-    private static void checkHeaderName(Token name) throws SieveSyntaxException {
-        if (!name.text().matches("[!-9;-~]+")) {
-            throw name.createError("invalid header name " + name.describe()
-                    + "; a name has only printable ASCII characters, without spaces or a colon");
+    /** In a user's script an invalid name matches no field (RFC 5228 2.4.2.2). In the site filter it is an error. */
+    private String readHeaderName(Token name) throws SieveSyntaxException {
+        if (name.text().matches("[!-9;-~]+")) {
+            return name.text();
         }
+        SieveSyntaxException problem = name.createError("invalid header name " + name.describe()
+                + "; a name has only printable ASCII characters, without spaces or a colon");
+        if (reader.getDialect() == Dialect.SITE_FILTER) {
+            throw problem;
+        }
+        reader.addWarning(problem);
+        return ABSENT_HEADER_NAME;
     }
 
     private int addHeaderSlot(Token name) throws SieveSyntaxException {
-        checkHeaderName(name);
-        return plan.addHeader(name.text().toLowerCase(Locale.ROOT));
+        return plan.addHeader(readHeaderName(name).toLowerCase(Locale.ROOT));
     }
 
     private Condition compileKeys(List<ValueSource> sources, MatchOptions options) throws SieveSyntaxException {

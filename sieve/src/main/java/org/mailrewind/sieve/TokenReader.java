@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.sieve.Token.Kind;
 
@@ -17,6 +18,7 @@ final class TokenReader {
     private final Set<String> extensions = new HashSet<>();
     private final Set<String> variableNames = new HashSet<>();
     private final int sourceLength;
+    private @Nullable SieveSyntaxException warning;
     private Token next;
 
     TokenReader(String source, Dialect dialect) throws SieveSyntaxException {
@@ -110,6 +112,17 @@ final class TokenReader {
             throw name.createError("a script must not have more than " + SieveScript.MAX_VARIABLE_COUNT + " variables");
         }
         return lowerCaseName;
+    }
+
+    /** Notes what is an error below feature level 5, and only a warning from then on. */
+    void addWarning(SieveSyntaxException problem) {
+        warning = warning == null ? problem : warning;
+    }
+
+    /** Returns the first warning. */
+    @Nullable
+    SieveSyntaxException getWarning() {
+        return warning;
     }
 
     FeatureLevel getRequiredLevel() {

@@ -63,10 +63,16 @@ public final class UserScript {
     private final long sizeBytes;
     private final long compileStepCount;
     private final int sourceLength;
+    private final String warning;
 
-    private UserScript(TokenReader reader, ScanPlan.Builder builder) throws SieveSyntaxException {
+    private UserScript(TokenReader reader, ScanPlan.Builder builder, FeatureLevel level) throws SieveSyntaxException {
         CommandCompiler compiler = new CommandCompiler(reader, new TestCompiler(reader, builder));
         commands = compiler.compileScript();
+        SieveSyntaxException problem = reader.getWarning();
+        if (problem != null && !level.isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            throw problem;
+        }
+        warning = problem == null ? "" : String.valueOf(problem.getMessage());
         plan = builder.build();
         includedNames = compiler.getIncludedNames();
         sendsMail = compiler.hasOutboundAction();
@@ -78,17 +84,22 @@ public final class UserScript {
 
     /** Compiles a script that has been accepted before. */
     public static UserScript compile(String source) throws SieveSyntaxException {
-        return new UserScript(SieveScript.openReader(source, Dialect.USER), SieveScript.startPlan(source, _ -> {}));
+        return new UserScript(
+                SieveScript.openReader(source, Dialect.USER),
+                SieveScript.startPlan(source, _ -> {}),
+                FeatureLevel.LATEST);
     }
 
     /**
      * Compiles a script that a request brings, as {@link SieveScript#compileNew} does.
      *
      * @param hasRelay if false, actions that send mail are syntax errors
+     * @param level the cluster's, at which every node must be able to compile the script
      */
-    public static UserScript compileNew(String source, boolean hasRelay, LongConsumer memory)
+    public static UserScript compileNew(String source, boolean hasRelay, FeatureLevel level, LongConsumer memory)
             throws SieveSyntaxException {
-        return SieveScript.compileWithinLimit(source, Dialect.forUser(hasRelay), memory, UserScript::new);
+        return SieveScript.compileWithinLimit(
+                source, Dialect.forUser(hasRelay), memory, (reader, plan) -> new UserScript(reader, plan, level));
     }
 
     /**
@@ -100,7 +111,13 @@ public final class UserScript {
             throws SieveSyntaxException {
         long maxStepCount =
                 level.isAtLeast(FeatureLevel.RELEASE_0_5) ? SieveScript.MAX_COMPILE_STEP_COUNT : Long.MAX_VALUE;
-        return SieveScript.compileWithinLimit(source, Dialect.USER, memory, steps, maxStepCount, UserScript::new);
+        return SieveScript.compileWithinLimit(
+                source,
+                Dialect.USER,
+                memory,
+                steps,
+                maxStepCount,
+                (reader, plan) -> new UserScript(reader, plan, level));
     }
 
     /** Returns the names that {@code require} accepts. */
@@ -111,6 +128,11 @@ public final class UserScript {
     /** Returns the names in this script's {@code include} commands. The other properties do not cover those scripts. */
     public Set<String> getIncludedNames() {
         return includedNames;
+    }
+
+    /** Describes the first test that can never hold because of an invalid header name, or returns the empty string. */
+    public String getWarning() {
+        return warning;
     }
 
     public boolean readsBody() {

@@ -9,15 +9,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.ScriptSet;
 
 final class ScriptCheckerTest implements ScriptChecker.StoredScripts<RuntimeException> {
     private static final String REQUIRE = "require [\"include\", \"regex\"];";
     private static final Map<String, String> SOURCES_BY_NAME = Map.of(
-            "first", createRule("(abcdefghij){300}", 100) + "include \"main\";",
-            "second", createRule("(abcdefghij){300}", 100) + "include \"third\";",
-            "third", createRule("(abcdefghij){300}", 2),
-            "main", createRule("(abcdefghij){300}", 100));
+            "first",
+            createRule("(abcdefghij){300}", 100) + "include \"main\";",
+            "second",
+            createRule("(abcdefghij){300}", 100) + "include \"third\";",
+            "third",
+            createRule("(abcdefghij){300}", 2),
+            "main",
+            createRule("(abcdefghij){300}", 100));
+
+    private FeatureLevel level = FeatureLevel.LATEST;
 
     @Test
     void includedScriptsCountTowardsTheCompiledSize() throws SieveSyntaxException {
@@ -41,6 +48,20 @@ final class ScriptCheckerTest implements ScriptChecker.StoredScripts<RuntimeExce
         assertThat(ScriptChecker.<Thread>runCheck(this, _ -> Thread.currentThread()))
                 .isNotSameAs(Thread.currentThread())
                 .matches(thread -> !thread.isVirtual());
+    }
+
+    @Test
+    void invalidHeaderNameIsAWarningOnceEveryNodeAcceptsIt() throws SieveSyntaxException {
+        String source = "if exists \"X-Spam-Flag:\" { discard; }";
+        assertThat(ScriptChecker.checkUserScript(this, "", source, true, this)).contains("invalid header name");
+
+        level = FeatureLevel.RELEASE_0_4;
+        assertThatThrownBy(() -> checkScript(source)).hasMessageContaining("invalid header name");
+    }
+
+    @Override
+    public FeatureLevel getFeatureLevel() {
+        return level;
     }
 
     @Override

@@ -52,6 +52,8 @@ class UserScriptTest {
             ereject "No."; discard;                                              | reject
             vacation "Away.";                                                    | INBOX vacation
             vacation :seconds 90000 "Away."; redirect "x@example.org";           | vacation x@example.org
+            anyof (header :contains "subject:" "", exists "a b", header :index 1 :contains "to " "") | INBOX
+            header :contains ["", "subject"] "17"                                | Yes
             date :originalzone "date" "iso8601" "2027-02-28T18:44:59-05:00"      | Yes
             date :zone "+0000" "date" "iso8601" "2027-02-28T23:44:59Z"           | Yes
             date :zone "+0530" "date" "date" "2027-03-01"                        | Yes
@@ -95,7 +97,7 @@ class UserScriptTest {
             scripts.put(script.getKey(), UserScript.compile(completeScript(script.getValue())));
         }
         long timeMs = Instant.parse("2027-03-01T00:30:05Z").toEpochMilli();
-        return UserScript.compileNew(completeScript(text), true, _ -> {})
+        return UserScript.compileNew(completeScript(text), true, FeatureLevel.LATEST, _ -> {})
                 .evaluate(
                         input,
                         new UserScript.Context(timeMs, DecodingVersion.LATEST, FeatureLevel.LATEST, "", scripts::get),
@@ -197,7 +199,7 @@ class UserScriptTest {
     void outboundActionsNeedARelay() {
         assertThat(UserScript.listExtensions(false)).contains("date").doesNotContain("vacation", "reject");
         for (String script : List.of("redirect \"x@example.org\";", "require \"vacation\";")) {
-            assertThatThrownBy(() -> UserScript.compileNew(script, false, _ -> {}))
+            assertThatThrownBy(() -> UserScript.compileNew(script, false, FeatureLevel.LATEST, _ -> {}))
                     .hasMessageContaining("relay.address");
         }
     }

@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import org.mailrewind.model.proto.OutgoingKind;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.util.Objects;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutboxState;
 import org.mailrewind.model.proto.OutgoingAction;
+import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;

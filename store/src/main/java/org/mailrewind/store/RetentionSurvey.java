@@ -64,7 +64,7 @@ public final class RetentionSurvey {
         MailboxId id = next.getFirst().id();
         mailbox = id;
         if (!next.getFirst().isAlias()) {
-            bytesByMailbox.put(id, 0L);
+            bytesByMailbox.put(id, FilterUsage.readSizeBytes(shard.rows, id));
             historyKey = Keys.ofPosition(id, 0);
             emailKey = Keys.of(id, Keys.EMAIL);
         }

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.store.kv.Cursor;
@@ -115,7 +114,10 @@ public final class ScriptTable {
     /** Adds a replaced row to the {@link FilterUsage} if {@code sign} is 1, and subtracts it if that is -1. */
     void countRow(byte[] value, int sign) {
         FilterUsage.addBytes(
-                mailbox, FilterUsage.Kind.REPLACED_SCRIPTS, new Decoder(value).readVarint(), (long) sign * value.length);
+                mailbox,
+                FilterUsage.Kind.REPLACED_SCRIPTS,
+                new Decoder(value).readVarint(),
+                (long) sign * value.length);
     }
 
     /** Returns the row's value. */

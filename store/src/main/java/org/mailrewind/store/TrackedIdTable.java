@@ -1,9 +1,9 @@
 package org.mailrewind.store;
 
-import java.util.Collection;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

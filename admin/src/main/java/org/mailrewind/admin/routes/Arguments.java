@@ -121,7 +121,7 @@ final class Arguments {
 
     /** Returns {@code source} if it is a valid script for a mailbox. */
     static String checkUserScript(String source, boolean hasRelay) {
-        compileScript(memory -> UserScript.compileNew(source, hasRelay, memory));
+        compileScript(memory -> UserScript.compileNew(source, hasRelay, FeatureLevel.LATEST, memory));
         return source;
     }
 

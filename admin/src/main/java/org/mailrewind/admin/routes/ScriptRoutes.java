@@ -1,7 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.sieve.SieveSyntaxException;
-import org.mailrewind.sieve.ScriptChecker;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletionException;
 import org.mailrewind.admin.http.Fields;
@@ -13,6 +11,8 @@ import org.mailrewind.client.proto.PutScript;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.sieve.ScriptChecker;
+import org.mailrewind.sieve.SieveSyntaxException;
 
 /**
  * The Sieve scripts of a mailbox.
@@ -20,15 +20,23 @@ import org.mailrewind.model.proto.ScriptSet;
  * @param hasRelay whether scripts may send mail
  */
 public record ScriptRoutes(Backend backend, boolean hasRelay) {
-    private record MailboxScripts(Backend backend, String address) implements ScriptChecker.StoredScripts<RuntimeException> {
+    private record MailboxScripts(Backend backend, String address)
+            implements ScriptChecker.StoredScripts<RuntimeException> {
+        @Override
+        public FeatureLevel getFeatureLevel() {
+            return backend.getFeatureLevel();
+        }
+
         @Override
         public ScriptSet listScripts() {
-            return backend.callMailbox(address, MailboxRequest.newBuilder().setListScripts(true)).getScripts();
+            return backend.callMailbox(address, MailboxRequest.newBuilder().setListScripts(true))
+                    .getScripts();
         }
 
         @Override
         public String readSource(String name) {
-            return backend.callMailbox(address, MailboxRequest.newBuilder().setGetScript(name)).getScriptSource();
+            return backend.callMailbox(address, MailboxRequest.newBuilder().setGetScript(name))
+                    .getScriptSource();
         }
     }
 
@@ -58,9 +66,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
         String name = request.getPathParameter("name");
         return Json.createObject()
                 .put("name", name)
-                .put(
-                        "source",
-                        new MailboxScripts(backend, getAddress(request)).readSource(name));
+                .put("source", new MailboxScripts(backend, getAddress(request)).readSource(name));
     }
 
     private JsonNode putScript(Request request) throws InterruptedException {
@@ -73,7 +79,11 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
         ScriptSets.validateName(put.getName());
         try {
             ScriptChecker.checkUserScript(
-                    Arguments.class, put.getName(), put.getSource(), hasRelay, new MailboxScripts(backend, getAddress(request)));
+                    Arguments.class,
+                    put.getName(),
+                    put.getSource(),
+                    hasRelay,
+                    new MailboxScripts(backend, getAddress(request)));
         } catch (SieveSyntaxException e) {
             throw Arguments.describeSyntaxError(e);
         }

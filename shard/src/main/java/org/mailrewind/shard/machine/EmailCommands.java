@@ -1,12 +1,11 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.FilterUsage;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
@@ -40,6 +39,7 @@ import org.mailrewind.shard.proto.FolderTest;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.FamilyFinder;
+import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.FilterUsage;
 import com.google.protobuf.ByteString;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
@@ -14,6 +13,7 @@ import org.mailrewind.model.proto.ChangeScript;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.StoredMailbox;
 

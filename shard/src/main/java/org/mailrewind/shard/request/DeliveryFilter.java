@@ -1,8 +1,5 @@
 package org.mailrewind.shard.request;
 
-import org.mailrewind.model.proto.OutgoingMail;
-import org.mailrewind.model.proto.OutgoingKind;
-import org.mailrewind.store.FilterUsage;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,6 +17,8 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
+import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.filter.ActiveFilter;
@@ -33,6 +32,7 @@ import org.mailrewind.sieve.BodyTestResults;
 import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
+import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;

@@ -1,31 +1,32 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.proto.OutgoingKind;
-import org.mailrewind.shard.proto.Command;
-import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.client.proto.DeleteMailboxRequest;
-import org.mailrewind.client.proto.ControlRequest;
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.store.kv.Family;
-import org.mailrewind.store.StoredMailbox;
-import org.mailrewind.store.ShardView;
-import org.mailrewind.store.FilterUsage;
-import com.google.protobuf.ByteString;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.putScript;
 import static org.mailrewind.shard.machine.Requests.start;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RenameScript;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.ScriptSets;
+import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.ScriptTable;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.kv.Family;
 
 class ScriptCommandsTest extends ShardFixture {
     @Test
@@ -118,7 +119,9 @@ class ScriptCommandsTest extends ShardFixture {
         assertThat(shard.read(ShardView::getRetainedBytes) - oldBytes).isBetween(10_000L + 20_000 + 3200, 35_000L);
 
         shard.control(ControlRequest.newBuilder()
-                .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress(Requests.ADDRESS).setOperationId(1)));
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder()
+                        .setAddress(Requests.ADDRESS)
+                        .setOperationId(1)));
         shard.expireHistory();
         shard.expireHistory();
         assertThat(shard.read(ShardView::getRetainedBytes)).isZero();
@@ -130,13 +133,16 @@ class ScriptCommandsTest extends ShardFixture {
         // As after a repair.
         shard.execute(transaction -> {
             ScriptSet.Builder scripts = ScriptSet.newBuilder();
-            StoredMailbox mailbox = transaction.findMailbox(TestShard.MAILBOX);
+            StoredMailbox mailbox = transaction.getReader().findMailbox(TestShard.MAILBOX);
             for (int index = 0; index <= ScriptSets.MAX_SCRIPT_COUNT; index++) {
-                scripts.addScriptsBuilder().setName("s" + (100 + index)).setVersion(1000).setSizeBytes(20_000);
+                scripts.addScriptsBuilder()
+                        .setName("s" + (100 + index))
+                        .setVersion(1000)
+                        .setSizeBytes(20_000);
             }
             new ScriptTable(mailbox).putSource(1000, ByteString.EMPTY);
             new ScriptTable(mailbox).replaceSet(scripts.build(), 1000);
-            transaction.putHead(mailbox.id, mailbox.head);
+            ((ShardWriter) transaction.getReader()).putHead(mailbox.id, mailbox.head);
         });
 
         shard.write(putScript("s100", " ".repeat(20_000), true));

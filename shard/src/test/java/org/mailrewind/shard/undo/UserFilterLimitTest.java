@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.store.FilterUsage;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.sieve.UserScript;
+import org.mailrewind.store.FilterUsage;
 
 /** The limits of one delivery, across the scripts that it includes. */
 class UserFilterLimitTest extends UserFilterFixture {

@@ -1,0 +1,29 @@
+# Memory and threads for filters
+
+Since 0.4.0 every user can upload code. A verdict must still be a function of the script and the email alone, because an undo computes
+it again on another node. So there are two kinds of bounds: fixed limits, which can change a verdict, and a node's resources, which can only delay it.
+
+## One cache
+
+| Option | Why not |
+| --- | --- |
+| A weighted Caffeine cache | It evicts a program that is still running, so the heap holds more than the cache knows. |
+| Charge a program until the collector frees it | The end of a shortage would depend on a collection of the old generation. |
+| Reserve every lease from the budget | Each delivery would take the budget's lock, and a site filter of 64 MiB would leave no room for a 50 MiB email on a 1 GiB heap. |
+| **Chosen:** counted leases, an eighth of the heap, and the excess from the budget | A hit is one compare-and-set. A replay takes its leases once per mailbox, and per delivery compares a number. |
+
+A site filter above the cache's size would be compiled for each delivery, so an operator's program stays for 5 s after its use.
+Detectors and residuals are one growing entry per shard's repair; without memory they are omitted, which changes no verdict.
+
+## Three pools
+
+| Option | Why not |
+| --- | --- |
+| Every user's script on a separate pool | Two more thread switches for each delivery, and a few slow scripts would delay all fast ones. |
+| Interrupt a run at its deadline | RE2/J cannot be interrupted, and the email would never be delivered. |
+| Cache each `body` test's result, as the site filter does | Header patterns and variables can take the same 10 s. |
+| **Chosen:** start on the request pool, and start again on the next pool beyond an allowance of steps | Steps are counted before a comparison, so a long one is never begun in the wrong pool. |
+
+The cached result is the filters' whole part of the command. It needs no invalidation: the state machine already refuses a command whose
+filter version, script position, folder tests or `duplicate` tests are outdated, and the leader then drops the result.
+A change of leader loses it, which costs the sender one more retry.
