@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -150,6 +151,14 @@ public interface StateMachine<A, R> {
      * may lack some of its entries. After an exception, the replica keeps its data and the call is repeated.
      */
     default void keepDiscardedState() throws IOException {}
+
+    /** Returns the argument of {@link #keepChangesAfter} for the present state, or nothing if that method saves nothing. */
+    default OptionalLong findPosition() {
+        return OptionalLong.empty();
+    }
+
+    /** Like {@link #keepDiscardedState}, but saves only the changes after {@code position}, or with 0 all of them. */
+    default void keepChangesAfter(long position) throws IOException {}
 
     /**
      * Durably replaces the state by the part of it that is readable, for a forced recovery from a damaged replica.

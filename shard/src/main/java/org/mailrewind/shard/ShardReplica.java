@@ -471,6 +471,12 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
         }
 
         @Override
+        public void onSuffixDiscard(ShardReader state, long sharedPosition) throws IOException {
+            new KeptData(resources.options.dataDirectory())
+                    .keepMailAfter(shard, state, sharedPosition, 2 * raftNode.getMinFreeBytes());
+        }
+
+        @Override
         public Optional<Path> onSalvage(Path source) throws IOException {
             return Optional.of(
                     new KeptData(resources.options.dataDirectory()).keepDamagedFiles(shard, source, getTimeMs()));

@@ -205,6 +205,11 @@ public final class GroupDirectory {
         deleteMarker(CONFLICTING_MARKER);
     }
 
+    /** See {@link org.mailrewind.raft.recovery.UnsharedEntries}. */
+    public Path getUnsharedEntriesMarker() {
+        return root.resolve("unshared-entries");
+    }
+
     private void deleteMarker(String name) throws IOException {
         Files.deleteIfExists(root.resolve(name));
         DurableFiles.sync(root);

@@ -18,6 +18,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ import org.mailrewind.raft.proto.HeartbeatResponse;
 import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
 import org.mailrewind.raft.proto.VerifyCheckpointRequest;
+import org.mailrewind.raft.recovery.UnsharedEntries;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcServer;
@@ -132,7 +134,8 @@ final class InboundMessages {
         };
         return dispatch(request.getGroupId(), AppendEntriesResponse.class, scheduler, (replica, done) -> {
             if (!admitLeader(replica, request.getTerm())
-                    || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())) {
+                    || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())
+                    || !admitOverwrite(replica, request)) {
                 return FENCED;
             }
             if (!tryReserveSpace(replica, request)) {
@@ -188,10 +191,21 @@ final class InboundMessages {
                 && replica.elector.getFence().allowsAcknowledgement(term);
     }
 
+    private static boolean admitOverwrite(Incarnation<?, ?> replica, AppendEntriesRequest request) {
+        OptionalLong index = UnsharedEntries.findOverwrittenIndex(replica.node.getLogManager(), request);
+        return index.isEmpty()
+                || request.getTerm() < replica.node.getTerm()
+                || replica.admitOverwrite(index.getAsLong(), request.getTerm());
+    }
+
     private static boolean admitCheckpoint(Incarnation<?, ?> replica, InstallSnapshotRequest request) {
         LogPosition entry = new LogPosition(
                 request.getMeta().getLastIncludedTerm(), request.getMeta().getLastIncludedIndex());
-        return replica.historyGuard.admitEntry(entry, () -> request.getTerm() >= replica.node.getTerm());
+        boolean replacesLog = request.getTerm() >= replica.node.getTerm()
+                && entry.index() > replica.node.getCheckpointIndex()
+                && replica.node.getLogManager().getTerm(entry.index()) != entry.term();
+        return replica.historyGuard.admitEntry(entry, () -> request.getTerm() >= replica.node.getTerm())
+                && (!replacesLog || replica.admitOverwrite(replica.findFirstUncommittedIndex(), entry.term()));
     }
 
     private CompletableFuture<GetFileResponse> handleGetFile(GetFileRequest request) {

@@ -40,6 +40,7 @@ import org.mailrewind.raft.jraft.WalLogManager;
 import org.mailrewind.raft.jraft.WalVoteStorage;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.proto.VerifyCheckpointRequest;
+import org.mailrewind.raft.recovery.UnsharedEntries;
 import org.mailrewind.raft.replication.ApplyMonitor;
 import org.mailrewind.raft.replication.ApplyPacer;
 import org.mailrewind.raft.replication.Leadership;
@@ -61,6 +62,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
 
     private static final int STORED_INDEX_INTERVAL_TICKS = 10;
 
+    static final String UNSHARED_ENTRIES_DESCRIPTION =
+            "it is saving the log entries that the group has resumed without";
+
     private record SpaceShortage(long bytes, long expiryNanos) {}
 
     final PatchedNodeImpl node;
@@ -75,6 +79,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final GroupLog log;
     private final GroupDirectory directory;
     private final Continuity continuity;
+    private final UnsharedEntries unsharedEntries;
     private final RecoveryAction.Trigger supervisor;
     private final StateMachineDriver<A, R> driver;
     private final DiskFullRetrier diskFullRetrier;
@@ -120,6 +125,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             GroupLog log,
             GroupDirectory directory,
             Continuity continuity,
+            UnsharedEntries unsharedEntries,
             StateMachine<A, R> stateMachine,
             RecoveryAction.Trigger supervisor)
             throws IOException {
@@ -129,6 +135,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.supervisor = supervisor;
         this.rolledBack = directory.isRolledBack();
         this.continuity = continuity;
+        this.unsharedEntries = unsharedEntries;
         this.storedIndexes = directory.getStoredIndexes();
         this.restored = directory.isRestored();
         this.incomplete = rolledBack || restored || directory.hasStartedEmpty();
@@ -241,6 +248,22 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         LogPosition lastEntry = node.getLastEntry();
         long loggedTerm = index > lastEntry.index() ? lastEntry.term() : 0;
         return new LogPosition(Math.max(loggedTerm, directory.getCommitHistory().findTerm(index)), index);
+    }
+
+    /** Returns whether the log from {@code firstIndex} on may be replaced by entries of {@code term}, or else stops. */
+    boolean admitOverwrite(long firstIndex, long term) {
+        long firstTerm = node.getLogManager().getTerm(firstIndex);
+        boolean admitted = unsharedEntries.admitOverwrite(firstIndex, firstTerm, node.getLastEntry(), term);
+        if (!admitted) {
+            fail(RecoveryAction.RESTART, new IOException(UNSHARED_ENTRIES_DESCRIPTION));
+        }
+        return admitted;
+    }
+
+    /** Returns the index of the first entry that this replica does not know to be committed. */
+    long findFirstUncommittedIndex() {
+        long appliedIndex = Math.max(directory.getCommitHistory().getLastEntry().index(), driver.getCommandIndex());
+        return Math.max(appliedIndex, Math.max(node.getCommitIndex(), node.getCheckpointIndex())) + 1;
     }
 
     /** See {@link org.mailrewind.raft.RaftGroup#isDamaged}. */

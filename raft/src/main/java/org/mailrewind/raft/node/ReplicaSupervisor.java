@@ -30,6 +30,7 @@ import org.mailrewind.raft.recovery.DiscardOrder;
 import org.mailrewind.raft.recovery.HistoryBackup;
 import org.mailrewind.raft.recovery.PendingDiscard;
 import org.mailrewind.raft.recovery.ReplicaStorage;
+import org.mailrewind.raft.recovery.UnsharedEntries;
 import org.mailrewind.raft.replication.Leadership;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.raft.wal.DamagedLogException;
@@ -61,6 +62,7 @@ final class ReplicaSupervisor<A, R> {
     private final GroupDirectory directory;
     private final ReplicaStorage storage;
     private final HistoryBackup backup;
+    private final UnsharedEntries unsharedEntries;
     private final Continuity continuity;
     private final AtomicReference<@Nullable RecoveryAction> neededAction = new AtomicReference<>();
     private final AtomicBoolean restartScheduled = new AtomicBoolean();
@@ -98,6 +100,7 @@ final class ReplicaSupervisor<A, R> {
         this.directory = directory;
         this.storage = new ReplicaStorage(stateMachine, log, directory);
         this.backup = new HistoryBackup(storage);
+        this.unsharedEntries = new UnsharedEntries(storage);
         this.continuity = new Continuity(context.runtimeRecord(), groupId);
     }
 
@@ -349,8 +352,8 @@ final class ReplicaSupervisor<A, R> {
                             && directory.readDiscardedEntry().index() == 0)) {
                 continuity.recordLoss();
             }
-            Incarnation<A, R> next =
-                    new Incarnation<>(context, groupId, log, directory, continuity, stateMachine, this::recordFailure);
+            Incarnation<A, R> next = new Incarnation<>(
+                    context, groupId, log, directory, continuity, unsharedEntries, stateMachine, this::recordFailure);
             next.start(initialVoters);
             if (next.isInService()) {
                 lastMembership = next.node.getMembership();
@@ -399,8 +402,11 @@ final class ReplicaSupervisor<A, R> {
         if (directory.isConflicting()) {
             recordFailure(RecoveryAction.KEEP_CONFLICTING_HISTORY, new IOException(CONFLICT_DESCRIPTION));
         }
+        if (!keepsOrDiscardsAllData(neededAction.get()) && unsharedEntries.saveEntries()) {
+            recordFailure(RecoveryAction.RESET_STATE, new IOException(Incarnation.UNSHARED_ENTRIES_DESCRIPTION));
+        }
         RecoveryAction action = neededAction.get();
-        if (action != null && action.compareTo(RecoveryAction.KEEP_CONFLICTING_HISTORY) >= 0) {
+        if (keepsOrDiscardsAllData(action)) {
             pendingDiscard = null;
         }
         if (action == RecoveryAction.HALT) {
@@ -422,7 +428,12 @@ final class ReplicaSupervisor<A, R> {
         }
         pendingDiscard = null;
         salvageFailed = false;
+        unsharedEntries.clearMarker();
         return neededAction.compareAndSet(action, null);
+    }
+
+    private static boolean keepsOrDiscardsAllData(@Nullable RecoveryAction action) {
+        return action != null && action.compareTo(RecoveryAction.KEEP_CONFLICTING_HISTORY) >= 0;
     }
 
     /** Returns false, with {@link #pendingDiscard} set, if the repair would destroy data. */

@@ -190,12 +190,12 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
 
     public void keepDiscardedState() throws IOException {
         stateMachine.keepUnopenedFiles();
-        applyReadableEntries();
+        applyReadableEntries(Long.MAX_VALUE);
         stateMachine.keepDiscardedState();
     }
 
-    /** Brings the state to the end of the log, whose last entries can be acknowledged although no leader has said so. */
-    private void applyReadableEntries() throws IOException {
+    /** Applies the log up to {@code lastIndex}. Its last entries can be acknowledged although no leader has said so. */
+    void applyReadableEntries(long lastIndex) throws IOException {
         try {
             Path checkpoint = stageCheckpointIfNewer();
             if (checkpoint != null) {
@@ -205,7 +205,7 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
             } else if (stateMachine.findOpenFailure().isPresent()) {
                 stateMachine.salvage(null, this::replayFromCheckpoint);
             }
-            applyEntries(stateMachine, Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1);
+            applyEntries(stateMachine, Math.max(stateMachine.getAppliedIndex(), getCheckpointIndex()) + 1, lastIndex);
         } catch (IOException | RuntimeException e) {
             if (ResourceErrors.isCausedByShortage(e)) {
                 throw e;
@@ -227,7 +227,13 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
     }
 
     private void applyEntries(StateMachine<?, ?> target, long firstIndex) throws IOException {
-        for (long index = firstIndex; index >= log.getFirstIndex() && index <= log.getLastIndex(); index++) {
+        applyEntries(target, firstIndex, Long.MAX_VALUE);
+    }
+
+    private void applyEntries(StateMachine<?, ?> target, long firstIndex, long lastIndex) throws IOException {
+        for (long index = firstIndex;
+                index >= log.getFirstIndex() && index <= Math.min(lastIndex, log.getLastIndex());
+                index++) {
             WalEntry entry = log.read(index);
             if (entry != null && entry.command()) {
                 target.apply(index, UnsafeByteOperations.unsafeWrap(entry.payload()), null);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -120,6 +121,19 @@ final class ListStateMachine implements StateMachine<String, Integer> {
         if (failure != null) {
             throw failure;
         }
+        hasKeptState = true;
+    }
+
+    @Override
+    public OptionalLong findPosition() {
+        return OptionalLong.of(values.size());
+    }
+
+    @Override
+    public void keepChangesAfter(long position) throws IOException {
+        IOException failure = keepFailure;
+        keptValues = copyValues().subList((int) position, values.size());
+        throwIfPresent(failure);
         hasKeptState = true;
     }
 

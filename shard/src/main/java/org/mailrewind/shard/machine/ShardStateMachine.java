@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -86,6 +87,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
         /** See {@link StateMachine#keepDiscardedState}. */
         default void onHistoryDiscard(ShardReader shard) throws IOException {}
+
+        /** See {@link StateMachine#keepChangesAfter}. */
+        default void onSuffixDiscard(ShardReader shard, long sharedPosition) throws IOException {}
 
         /** The damaged files in {@code source} are about to be salvaged. Returns the file that lists the lost emails. */
         default Optional<Path> onSalvage(Path source) throws IOException {
@@ -369,6 +373,18 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     public void keepDiscardedState() throws IOException {
         try (ShardView view = new ShardView(database.openBulkSnapshot())) {
             listener.onHistoryDiscard(view);
+        }
+    }
+
+    @Override
+    public OptionalLong findPosition() {
+        return OptionalLong.of(shard.getPosition());
+    }
+
+    @Override
+    public void keepChangesAfter(long position) throws IOException {
+        try (ShardView view = new ShardView(database.openBulkSnapshot())) {
+            listener.onSuffixDiscard(view, position);
         }
     }
 

@@ -21,7 +21,7 @@ import org.mailrewind.store.database.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps what a forced recovery drops from a node's replicas, until an operator deletes it. All methods block. */
+/** Keeps what a forced recovery or a resume drops from a node's replicas, until an operator deletes it. All methods block. */
 public record KeptData(Path shardsDirectory) {
     private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
 
@@ -42,14 +42,18 @@ public record KeptData(Path shardsDirectory) {
         String[] names = getRoot().toFile().list();
         return names == null || names.length == 0
                 ? Optional.empty()
-                : Optional.of("it keeps data that a forced recovery has dropped in " + getRoot()
+                : Optional.of("it keeps data that a forced recovery or a resume has dropped in " + getRoot()
                         + "; restore each Maildir there with `mailbox import`, then delete the directory");
     }
 
     /** Writes the mail of a replica that {@code leader} may lack. A repeat for the same state completes the same files. */
     public void keepMail(int shard, ShardReader state, LeaderHistory leader, long minFreeBytes) throws IOException {
+        keepMailAfter(shard, state, findSharedPosition(state, leader), minFreeBytes);
+    }
+
+    /** Writes the mail that {@code state} has received after {@code position}. */
+    public void keepMailAfter(int shard, ShardReader state, long position, long minFreeBytes) throws IOException {
         Path directory = getRoot().resolve(ShardAccess.getGroupId(shard) + "-mail-" + state.getTimeMs());
-        long position = findSharedPosition(state, leader);
         long count = new MaildirDump(directory, minFreeBytes).writeEmailsAfter(state, position);
         if (count > 0) {
             LOG.warn("Shard {} keeps {} messages of its discarded history in {}", shard, count, directory);
