@@ -91,12 +91,10 @@ final class RelayingRpcClient implements RpcClient {
 
     private CompletableFuture<Boolean> pingDirectly(NodeAddress target) {
         return rpc.call(target, PING, PING_REQUEST, PING_TIMEOUT)
-                .handle((_, failure) -> RpcException.findIn(failure)
-                        .map(cause -> switch (cause.getReason()) {
-                            case UNREACHABLE, TIMEOUT, CONNECTION_LOST -> false;
-                            default -> true;
-                        })
-                        .orElse(true));
+                .handle((_, failure) -> switch (RpcException.findPeerState(failure)) {
+                    case STOPPED, SILENT -> false;
+                    case REJECTING, UNKNOWN -> true;
+                });
     }
 
     /** The direct ping is repeated beside the relayed ones, because a target that was only paused answers both. */

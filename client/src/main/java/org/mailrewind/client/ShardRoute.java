@@ -322,7 +322,7 @@ final class ShardRoute {
             case TOO_LARGE -> FailureCode.FAILURE_CODE_LIMIT_EXCEEDED;
             case HANDLER_FAILED -> FailureCode.FAILURE_CODE_INTERNAL;
             case TIMEOUT, CONNECTION_LOST -> FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN;
-            case UNREACHABLE, UNAUTHORIZED, UNKNOWN_METHOD -> FailureCode.FAILURE_CODE_NOT_LEADER;
+            case REFUSED, UNREACHABLE, UNAUTHORIZED, UNKNOWN_METHOD -> FailureCode.FAILURE_CODE_NOT_LEADER;
         };
         return Failure.newBuilder()
                 .setCode(code)

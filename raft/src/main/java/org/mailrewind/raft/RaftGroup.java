@@ -94,7 +94,8 @@ public interface RaftGroup<A, R> {
 
     /**
      * Hands leadership to the voter {@code target}. Leader only. Completes when {@code target} is the leader, and fails
-     * with {@code OVERLOADED} while any replica on {@code target} is applying a backlog.
+     * with {@code OVERLOADED} while any replica on {@code target} is applying a backlog, if {@code target} could not win
+     * the election, or for a growing time after a failed attempt.
      */
     CompletableFuture<Void> transferLeadership(NodeAddress target);
 
@@ -104,7 +105,7 @@ public interface RaftGroup<A, R> {
      *
      * <p>Each new replica needs {@link RaftNode#startGroup} on its node. It joins as a learner and becomes a voter once
      * it has caught up, which takes as long as the data needs; only then are the other replicas removed. A leader that
-     * is not in {@code replicas} removes itself last. A call with another list supersedes this one.
+     * is not in {@code replicas} hands over before that step, which fails its call. A call with another list supersedes this one.
      */
     CompletableFuture<Void> changeReplicas(List<NodeAddress> replicas);
 

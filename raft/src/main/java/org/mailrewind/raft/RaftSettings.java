@@ -2,6 +2,8 @@ package org.mailrewind.raft;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The settings of a {@link RaftNode}.
@@ -27,9 +29,16 @@ public record RaftSettings(
     /** The multiple of {@code logBytes} that a leader keeps for a follower that is behind its checkpoint. */
     public static final int LAGGING_LOG_FACTOR = 4;
 
+    private static final Duration MIN_DEMOTION_TIMEOUT = Duration.ofSeconds(10);
+
     /** Returns the size of one file of the write-ahead log, which is the unit in which its space is reused. */
     public int getSegmentBytes() {
         return Math.clamp(logBytes / 32, 64 << 10, 32 << 20);
+    }
+
+    /** Returns the production {@code demotionTimeout}: 20 election timeouts, and at least 10 s. */
+    public static Duration computeDemotionTimeout(Duration electionTimeout) {
+        return Collections.max(List.of(MIN_DEMOTION_TIMEOUT, electionTimeout.multipliedBy(20)));
     }
 
     /** Returns the production defaults. */
@@ -37,7 +46,7 @@ public record RaftSettings(
         return new RaftSettings(
                 directory,
                 Duration.ofMillis(800),
-                Duration.ofSeconds(10),
+                MIN_DEMOTION_TIMEOUT,
                 1L << 30,
                 512L << 20,
                 200L << 20,

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -52,10 +54,23 @@ final class ClientConnection extends FrameDecoder {
                     write(Frames.encodeGreeting(Frames.HELLO, clientNonce));
                     flush();
                 } else {
-                    close(Reason.UNREACHABLE, String.valueOf(result.cause().getMessage()));
+                    close(
+                            classifyConnectFailure(result.cause()),
+                            String.valueOf(result.cause().getMessage()));
                 }
             });
         }
+    }
+
+    private static Reason classifyConnectFailure(Throwable cause) {
+        return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)
+                ? Reason.REFUSED
+                : Reason.UNREACHABLE;
+    }
+
+    /** A dying process resets the connections that the kernel has accepted for it. */
+    private Reason classifyClosure() {
+        return authenticated ? Reason.UNREACHABLE : Reason.REFUSED;
     }
 
     @Override
@@ -124,13 +139,13 @@ final class ClientConnection extends FrameDecoder {
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
-        close(Reason.UNREACHABLE, "the peer closed the connection");
+        close(classifyClosure(), "the peer closed the connection");
     }
 
     /** A decoder exception before authentication is a TLS alert or another protocol's bytes. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        close(cause instanceof DecoderException ? Reason.UNAUTHORIZED : Reason.UNREACHABLE, cause.toString());
+        close(cause instanceof DecoderException ? Reason.UNAUTHORIZED : classifyClosure(), cause.toString());
     }
 
     void close(Reason reasonForUnsentCalls, String cause) {

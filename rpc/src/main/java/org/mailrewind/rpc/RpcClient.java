@@ -1,5 +1,6 @@
 package org.mailrewind.rpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,9 @@ import java.util.function.Consumer;
 public interface RpcClient extends AutoCloseable {
     /** The largest serialized request or response. */
     int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Makes a request fill a jumbo frame, so that it fails on a path that drops only large packets. */
+    ByteString PATH_TEST_PADDING = ByteString.copyFrom(new byte[10_000]);
 
     /**
      * Sends {@code request} at most once, and serializes it before returning. Never blocks and never throws.

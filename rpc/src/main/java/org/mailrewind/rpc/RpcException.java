@@ -7,29 +7,45 @@ import org.jspecify.annotations.Nullable;
 public final class RpcException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** What a failure shows about the peer. Only the first two are evidence that it serves nothing. */
+    public enum PeerState {
+        /** No process listens at the address. */
+        STOPPED,
+        /** A process answers, but not as a member of the cluster that serves the method. */
+        REJECTING,
+        /** The peer may be frozen, cut off, or merely overloaded. */
+        SILENT,
+        /** The failure concerns this process or this request. */
+        UNKNOWN
+    }
+
     /** Why a call failed, and whether the handler may have run. */
     public enum Reason {
-        /** No connection could be established. */
-        UNREACHABLE(false),
+        /** The peer's machine refused the connection, or closed it during the handshake. */
+        REFUSED(false, PeerState.STOPPED),
+        /** No connection could be established in time. */
+        UNREACHABLE(false, PeerState.SILENT),
         /** The handshake failed: another cluster's secret, an untrusted certificate or an outdated release. */
-        UNAUTHORIZED(false),
+        UNAUTHORIZED(false, PeerState.REJECTING),
         /** The bound on outstanding bytes or calls for this peer is reached. */
-        OVERLOADED(false),
+        OVERLOADED(false, PeerState.UNKNOWN),
         /** The request exceeds {@link RpcClient#MAX_MESSAGE_BYTES}. */
-        TOO_LARGE(false),
+        TOO_LARGE(false, PeerState.UNKNOWN),
         /** The peer has not registered the method, for example because it is still starting. */
-        UNKNOWN_METHOD(false),
+        UNKNOWN_METHOD(false, PeerState.REJECTING),
         /** No response arrived within the timeout. */
-        TIMEOUT(true),
+        TIMEOUT(true, PeerState.SILENT),
         /** The connection closed, or the peer stopped answering liveness probes. */
-        CONNECTION_LOST(true),
+        CONNECTION_LOST(true, PeerState.SILENT),
         /** The handler raised an exception, or a message could not be parsed. */
-        HANDLER_FAILED(true);
+        HANDLER_FAILED(true, PeerState.UNKNOWN);
 
         private final boolean outcomeUnknown;
+        private final PeerState peerState;
 
-        Reason(boolean outcomeUnknown) {
+        Reason(boolean outcomeUnknown, PeerState peerState) {
             this.outcomeUnknown = outcomeUnknown;
+            this.peerState = peerState;
         }
     }
 
@@ -48,6 +64,11 @@ public final class RpcException extends RuntimeException {
             }
         }
         return Optional.empty();
+    }
+
+    /** Classifies the failure of a call, or of a later stage of its future. */
+    public static PeerState findPeerState(@Nullable Throwable failure) {
+        return findIn(failure).map(found -> found.reason.peerState).orElse(PeerState.UNKNOWN);
     }
 
     public Reason getReason() {

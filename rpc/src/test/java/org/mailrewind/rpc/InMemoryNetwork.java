@@ -21,6 +21,7 @@ public final class InMemoryNetwork {
 
     private final Map<NodeAddress, Server> servers = new ConcurrentHashMap<>();
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, Integer> maxRequestBytes = new ConcurrentHashMap<>();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, Consumer<NodeAddress>> disconnectListeners = new ConcurrentHashMap<>();
     private final Executor deliveryExecutor;
@@ -60,6 +61,11 @@ public final class InMemoryNetwork {
         isolatedNodes.add(address);
     }
 
+    /** Fails the requests of {@code source} that have {@code sizeBytes} or more, like a peer that has become silent. */
+    public void dropRequests(NodeAddress source, int sizeBytes) {
+        maxRequestBytes.put(source, sizeBytes - 1);
+    }
+
     /** Tells the clients that {@code address} can reach that their connection to it has ended. */
     public void reportDisconnect(NodeAddress address) {
         disconnectListeners.forEach((peer, listener) -> deliver(address, peer, () -> listener.accept(address)));
@@ -69,6 +75,7 @@ public final class InMemoryNetwork {
     public void heal() {
         blockedDirections.clear();
         isolatedNodes.clear();
+        maxRequestBytes.clear();
     }
 
     private void deliver(NodeAddress from, NodeAddress to, Runnable delivery) {
@@ -160,7 +167,12 @@ public final class InMemoryNetwork {
             deliver(source, address, () -> {
                 Server server = servers.get(address);
                 if (closed || server == null) {
-                    fail(result, Reason.UNREACHABLE, "no connection from " + source + " to " + address);
+                    fail(
+                            result,
+                            closed ? Reason.UNREACHABLE : Reason.REFUSED,
+                            "no connection from " + source + " to " + address);
+                } else if (serialized.size() > maxRequestBytes.getOrDefault(source, Integer.MAX_VALUE)) {
+                    fail(result, Reason.UNREACHABLE, address + " does not respond");
                 } else {
                     server.serve(source, method, serialized, result);
                 }

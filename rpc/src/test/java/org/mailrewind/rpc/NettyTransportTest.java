@@ -244,7 +244,7 @@ class NettyTransportTest {
         received.join();
         transports.getFirst().close();
         assertThat(getFailureReason(pending)).isEqualTo(Reason.CONNECTION_LOST);
-        assertThat(getFailureReason(client.call(address, ECHO, HELLO, TIMEOUT))).isEqualTo(Reason.UNREACHABLE);
+        assertThat(getFailureReason(client.call(address, ECHO, HELLO, TIMEOUT))).isEqualTo(Reason.REFUSED);
         listen();
         callUntilSuccess();
         assertThat(echoCount).hasValue(1);

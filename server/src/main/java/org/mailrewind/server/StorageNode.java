@@ -200,7 +200,7 @@ final class StorageNode {
         return new RaftSettings(
                 defaults.directory(),
                 configuration.cluster().electionTimeout(),
-                defaults.demotionTimeout(),
+                RaftSettings.computeDemotionTimeout(configuration.cluster().electionTimeout()),
                 storage.logSize().bytes(),
                 storage.diskReserve().bytes(),
                 storage.transferRate().bytes(),

@@ -134,6 +134,7 @@ final class LocalReplica {
         return status.voters().contains(node)
                 && status.followers().stream()
                         .anyMatch(follower -> follower.address().equals(node)
+                                && !follower.stalled()
                                 && follower.lagEntries() <= MAX_CURRENT_LAG_ENTRIES
                                 && follower.silentMillis() <= MAX_CURRENT_SILENCE_MS);
     }

@@ -13,6 +13,7 @@ final class TransferPolicy {
     /** A node that was slow regains one leadership per interval, so a relapse under load affects few shards. */
     private static final long RETURN_INTERVAL_MS = 1_500;
 
+    private static final long MIN_REPEATED_LEADERSHIP_MS = 60_000;
     private static final long FIRST_RETRY_DELAY_MS = 500;
     private static final int MAX_RETRY_DOUBLINGS = 6;
 
@@ -22,6 +23,10 @@ final class TransferPolicy {
     private boolean preferredWasSlow;
     private long evacuationDueMs = Long.MIN_VALUE;
     private int evacuationCount;
+    private long leadingSinceMs = Long.MAX_VALUE;
+    private boolean hasTriedEvacuation;
+    /** How many leaderships this node has given up for being slow since it last led without an undo. */
+    private int undoEvacuationCount;
 
     TransferPolicy(NodeAddress self, Predicate<NodeAddress> isSlow) {
         this.self = self;
@@ -34,6 +39,9 @@ final class TransferPolicy {
     }
 
     void onFollowing() {
+        undoEvacuationCount += hasTriedEvacuation ? 1 : 0;
+        hasTriedEvacuation = false;
+        leadingSinceMs = Long.MAX_VALUE;
         returnDueMs = Long.MAX_VALUE;
         preferredWasSlow = false;
     }
@@ -51,10 +59,12 @@ final class TransferPolicy {
             IntSupplier returnRank,
             boolean undoRunning,
             long nowMs) {
+        leadingSinceMs = Math.min(leadingSinceMs, nowMs);
+        undoEvacuationCount = undoRunning ? undoEvacuationCount : 0;
         List<NodeAddress> candidates =
                 currentVoters.stream().filter(isSlow.negate()).toList();
         if (isEvacuating()) {
-            return chooseEvacuationTarget(candidates, nowMs);
+            return mayEvacuate(undoRunning, nowMs) ? chooseEvacuationTarget(candidates, nowMs) : Optional.empty();
         }
         evacuationCount = 0;
         preferredWasSlow |= isSlow.test(preferred);
@@ -69,11 +79,23 @@ final class TransferPolicy {
         return Optional.empty();
     }
 
+    /**
+     * An undo's work can make each leader slow in turn, and each successor starts it again. So a node that has handed over
+     * before keeps the leadership for a time that doubles.
+     */
+    private boolean mayEvacuate(boolean undoRunning, long nowMs) {
+        return !undoRunning
+                || undoEvacuationCount == 0
+                || nowMs - leadingSinceMs
+                        >= MIN_REPEATED_LEADERSHIP_MS << Math.min(undoEvacuationCount - 1, MAX_RETRY_DOUBLINGS);
+    }
+
     /** An attempt that fails interrupts the group's service, so retries back off and alternate between the candidates. */
     private Optional<NodeAddress> chooseEvacuationTarget(List<NodeAddress> candidates, long nowMs) {
         if (candidates.isEmpty() || nowMs < evacuationDueMs) {
             return Optional.empty();
         }
+        hasTriedEvacuation = true;
         evacuationDueMs = nowMs + (FIRST_RETRY_DELAY_MS << Math.min(evacuationCount, MAX_RETRY_DOUBLINGS));
         return Optional.of(candidates.get(evacuationCount++ % candidates.size()));
     }

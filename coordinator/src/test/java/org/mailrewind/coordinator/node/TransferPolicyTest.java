@@ -31,6 +31,19 @@ class TransferPolicyTest {
     }
 
     @Test
+    void leaderThatAnUndoSlowsAgainStaysForADoublingTime() {
+        slowNodes.add(SELF);
+        undoRunning = true;
+        assertThat(recordTransfers(SELF, 250)).containsOnlyKeys(0L);
+        policy.onFollowing();
+        assertThat(recordTransfers(SELF, 60_250)).containsOnlyKeys(60_000L);
+        policy.onFollowing();
+        assertThat(recordTransfers(SELF, 120_000)).isEmpty();
+        undoRunning = false;
+        assertThat(recordTransfers(SELF, 250)).containsOnlyKeys(0L);
+    }
+
+    @Test
     void slowLeaderStaysIfAllVotersAreSlow() {
         slowNodes.addAll(List.of(SELF, SECOND, THIRD));
         assertThat(recordTransfers(SECOND, 60_000)).isEmpty();

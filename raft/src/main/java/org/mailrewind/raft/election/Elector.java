@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.raft.concurrent.Ticks;
 import org.mailrewind.raft.concurrent.Workers;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
@@ -43,16 +41,8 @@ import org.mailrewind.rpc.RpcException;
  * RecoveryFence}. One message, the probe, serves all three. No method blocks.
  */
 public final class Elector {
-    /** After this many ticks without a heartbeat a follower starts probing, which exposes a dead leader process. */
-    private static final int SUSPICION_TICKS = 3;
-
     /** Keeps the connections to the voters open, so that their end is noticed and an election needs no handshake. */
     private static final int KEEPALIVE_PROBING_TICKS = 100;
-
-    /** A leader is steady once it has led for this long without a silence of {@link #SUSPICION_TICKS}. */
-    private static final int STEADY_LEADER_TICKS = 50;
-    /** The share of the election timeout for which a steady leader may be silent (journal/design/failover.md). */
-    private static final int STEADY_TIMEOUT_PERCENT = 80;
 
     /** The voters notice a leader's loss at slightly different times, so at first a refused pre-vote is soon repeated. */
     private static final int RAPID_PROBING_TICKS = 3;
@@ -73,7 +63,10 @@ public final class Elector {
 
     private static final int SLOW_PROBING_TICKS = 10;
     private static final int MAX_CONTACT_COUNT = 16;
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final int STALL_CAMPAIGN_DELAY_TIMEOUTS = 6;
+    private static final int STALL_HAND_OVER_DELAY_TICKS = 150;
 
     /** The fields of a {@link ReplicaReport} that the library does not know. */
     public record StorageState(
@@ -90,6 +83,7 @@ public final class Elector {
     private final HistoryGuard historyGuard;
     private final Continuity continuity;
     private final EmptiedPeers emptiedPeers;
+    private final LeaderDetector detector;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
 
@@ -100,15 +94,12 @@ public final class Elector {
     private final Set<NodeAddress> precedingVoters = new HashSet<>();
 
     private volatile RecoveryFence fence;
-    private volatile @Nullable NodeAddress leader;
     private volatile boolean retired;
     private long tick;
-    private long lastHeartbeatTick = -SUSPICION_TICKS;
-    private long lastHeartbeatNanos = System.nanoTime();
-    private long steadyLeaderTick;
     private long rapidProbingEndTick;
     private long lastActivityTick;
     private long earliestCampaignTick;
+    private long earliestHandOverTick;
     private long rankDeadlineTick;
     /** Until then an election is under way, and supporting another candidate would only depose its winner. */
     private long earliestGrantTick;
@@ -127,6 +118,8 @@ public final class Elector {
         this.continuity = continuity;
         this.historyGuard = historyGuard;
         this.emptiedPeers = new EmptiedPeers(context.address());
+        this.detector =
+                new LeaderDetector(context.electionTimeouts(), System::nanoTime, this::runAfter, this::onLeaderLoss);
         this.storageState = storageState;
         this.context = context;
         this.node = node;
@@ -141,7 +134,7 @@ public final class Elector {
     /** Returns the other node whose heartbeats are arriving. */
     @Nullable
     public NodeAddress getRemoteLeader() {
-        return leader;
+        return detector.getLeader();
     }
 
     public synchronized long getHighestTerm() {
@@ -219,7 +212,7 @@ public final class Elector {
 
     public synchronized void overrideFence() {
         fence = fence.override();
-        leader = null;
+        detector.clearLeader();
     }
 
     /** See {@link RaftGroup#resumeFromMajority}. */
@@ -298,34 +291,12 @@ public final class Elector {
             return;
         }
         refreshFence(node.getTerm());
-        long silentTicks = tick - lastHeartbeatTick;
-        if (leader != null && silentTicks > context.getElectionTicks()) {
-            forgetLeader();
-        } else if (leader != null && silentTicks == Ticks.toTicks(getSteadyTimeout()) && tick >= steadyLeaderTick) {
-            scheduleSteadyTimeout();
-        }
+        detector.onTick();
         boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
-        if (due && (fence.floors() == null || silentTicks >= SUSPICION_TICKS || tick % KEEPALIVE_PROBING_TICKS == 0)) {
+        if (due && (fence.floors() == null || detector.isHeartbeatLate() || tick % KEEPALIVE_PROBING_TICKS == 0)) {
             probePeers();
         }
         campaignIfSupported();
-    }
-
-    private Duration getSteadyTimeout() {
-        return context.settings()
-                .electionTimeout()
-                .multipliedBy(STEADY_TIMEOUT_PERCENT)
-                .dividedBy(100);
-    }
-
-    /** Ticks have counted all of the timeout but its last fraction of a tick, so a local pause alone cannot expire it. */
-    private void scheduleSteadyTimeout() {
-        long silentSinceNanos = lastHeartbeatNanos;
-        runAfter(silentSinceNanos + getSteadyTimeout().toNanos() - System.nanoTime(), () -> {
-            if (leader != null && lastHeartbeatNanos == silentSinceNanos) {
-                forgetLeader();
-            }
-        });
     }
 
     /** Runs {@code task} under this object's lock, unless the replica has retired by then. */
@@ -342,18 +313,13 @@ public final class Elector {
 
     /** A leader whose process has died refuses the probe's new connection. */
     public synchronized void onDisconnect(NodeAddress peer) {
-        if (peer.equals(leader)) {
+        if (peer.equals(getRemoteLeader())) {
             probe(peer, node.getLastEntry());
         }
     }
 
     private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
-        if (!Objects.equals(remoteLeader, leader) || tick - lastHeartbeatTick >= SUSPICION_TICKS) {
-            steadyLeaderTick = tick + STEADY_LEADER_TICKS;
-        }
-        lastHeartbeatNanos = System.nanoTime();
-        leader = remoteLeader;
-        lastHeartbeatTick = tick;
+        detector.onHeartbeat(remoteLeader);
         lastActivityTick = tick;
         failedCampaignCount = 0;
         termsSkipped = false;
@@ -361,9 +327,8 @@ public final class Elector {
         grantTicks.clear();
     }
 
-    private void forgetLeader() {
-        deferCampaignByRank(leader, TICKS_PER_RANK);
-        leader = null;
+    private void onLeaderLoss(NodeAddress lostLeader) {
+        deferCampaignByRank(lostLeader, TICKS_PER_RANK);
         rapidProbingEndTick = tick + RAPID_PROBING_TICKS;
         probePeers();
     }
@@ -397,9 +362,7 @@ public final class Elector {
             peers.addAll(fence.listAwaitedVoters(own));
             peers.addAll(fence.reports().keySet());
         }
-        if (leader != null) {
-            peers.add(leader);
-        }
+        Optional.ofNullable(getRemoteLeader()).ifPresent(peers::add);
         peers.forEach(peer -> probe(peer, own.lastEntry()));
     }
 
@@ -407,11 +370,7 @@ public final class Elector {
         if (peer.equals(context.address()) || !probesInFlight.add(peer)) {
             return;
         }
-        ProbeRequest request = ProbeRequest.newBuilder()
-                .setGroupId(node.getGroupId())
-                .setSender(context.address().toString())
-                .setLastLogTerm(lastEntry.term())
-                .setLastLogIndex(lastEntry.index())
+        ProbeRequest request = createProbeRequest(context.address(), node.getGroupId(), lastEntry)
                 .setHoldsAllCommittedEntries(createOwnReport().holdsAllCommittedEntries(context.address()))
                 .build();
         long sendNanos = System.nanoTime();
@@ -421,19 +380,24 @@ public final class Elector {
                         (response, failure) -> onProbeResult(peer, sendNanos, response, failure), Workers::runBlocking);
     }
 
+    public static ProbeRequest.Builder createProbeRequest(NodeAddress sender, String groupId, LogPosition lastEntry) {
+        return ProbeRequest.newBuilder()
+                .setGroupId(groupId)
+                .setSender(sender.toString())
+                .setLastLogTerm(lastEntry.term())
+                .setLastLogIndex(lastEntry.index());
+    }
+
     private synchronized void onProbeResult(
             NodeAddress peer, long sendNanos, @Nullable ProbeResponse response, @Nullable Throwable failure) {
         probesInFlight.remove(peer);
         if (!node.getNodeState().isActive()) {
             return;
         }
-        boolean notLeading = response != null
-                ? !response.getLeader()
-                : RpcException.findIn(failure)
-                        .filter(RpcException::isOutcomeUnknown)
-                        .isEmpty();
-        if (notLeading && peer.equals(leader) && lastHeartbeatNanos - sendNanos < 0) {
-            forgetLeader();
+        if (response != null) {
+            detector.onProbeResponse(peer, sendNanos, response.getLeader());
+        } else {
+            detector.onProbeFailure(peer, sendNanos, RpcException.findPeerState(failure));
         }
         grantTicks.remove(peer);
         if (response != null && (response.getRunning() || response.getAwaitsProof()) && admitResponse(peer, response)) {
@@ -453,7 +417,7 @@ public final class Elector {
                             || emptiedPeers.allowsVoteOf(
                                     peer, node.getMembership().listAllVoters()))) {
                 grantTicks.put(peer, tick);
-            } else if (leader == null && tick < rapidProbingEndTick) {
+            } else if (getRemoteLeader() == null && tick < rapidProbingEndTick) {
                 runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
             }
         }
@@ -519,7 +483,7 @@ public final class Elector {
 
     private void campaignIfSupported() {
         boolean outranked = tick < rankDeadlineTick && !precedingVoters.isEmpty();
-        if (leader != null || outranked || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
+        if (getRemoteLeader() != null || outranked || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
             return;
         }
         Membership membership = node.getMembership();
@@ -590,7 +554,7 @@ public final class Elector {
                 .setTimeMs(System.currentTimeMillis())
                 .setLeader(leading)
                 .setWouldVote(!leading
-                        && leader == null
+                        && getRemoteLeader() == null
                         && tick >= earliestGrantTick
                         && candidateEntry.isAtLeast(own.lastEntry())
                         && fence.allowsVote(Long.MAX_VALUE, candidateEntry))
@@ -602,7 +566,7 @@ public final class Elector {
         if (term < node.getTerm()) {
             return false;
         }
-        boolean leaderChanged = !sender.equals(leader);
+        boolean leaderChanged = !sender.equals(getRemoteLeader());
         recordLeaderContact(sender);
         if (leaderChanged) {
             // Opens the connections, as for KEEPALIVE_PROBING_TICKS.
@@ -620,13 +584,29 @@ public final class Elector {
             return false;
         }
         if (request.getTerm() > node.getTerm()) {
-            leader = null;
+            detector.clearLeader();
             if (candidateEntry.isAtLeast(node.getLastEntry())) {
                 deferCampaign(context.getElectionTicks());
                 earliestGrantTick = tick + context.getElectionTicks();
             }
         }
         return true;
+    }
+
+    /** Lets the other voters go first, because this replica's entries have not reached them while it led. */
+    public synchronized void onStalledLeadership() {
+        deferCampaign(STALL_CAMPAIGN_DELAY_TIMEOUTS * context.getElectionTicks());
+        earliestHandOverTick = tick + STALL_HAND_OVER_DELAY_TICKS;
+    }
+
+    /** Completes with the reason why a hand-over to this replica would interrupt the group's service, if it would. */
+    public synchronized CompletableFuture<Optional<String>> findHandOverObstacle() {
+        if (tick < earliestHandOverTick) {
+            return CompletableFuture.completedFuture(Optional.of("its entries have recently failed to replicate"));
+        }
+        return mayCampaign(node.getTerm() + 1)
+                ? QuorumProbe.findObstacle(context, node, PROBE_TIMEOUT)
+                : CompletableFuture.completedFuture(Optional.of("it is fenced or stopping"));
     }
 
     /** Returns whether this replica accepts the leadership that the leader of {@code term} hands over. */

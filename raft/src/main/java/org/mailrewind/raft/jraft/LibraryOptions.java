@@ -22,8 +22,8 @@ public final class LibraryOptions extends NodeOptions {
 
     /** Above {@code Proposals.MAX_PENDING_COUNT}, so that publishing to the library's queues never blocks. */
     private static final int QUEUE_CAPACITY = 2048;
-    /** The library's heartbeats (every 312 ms) only carry the commit index to idle followers and pace its retries. */
-    private static final int HEARTBEATS_PER_TIMEOUT = 16;
+    /** The library's heartbeats only carry the commit index to idle followers and pace its retries. */
+    private static final int HEARTBEAT_INTERVAL_MILLIS = 312;
 
     /** Enough for every entry that a shard proposes during one round trip to leave at once. */
     private static final int MAX_APPENDS_IN_FLIGHT = 8;
@@ -35,6 +35,7 @@ public final class LibraryOptions extends NodeOptions {
 
     public LibraryOptions(
             List<NodeAddress> initialVoters,
+            Duration electionTimeout,
             StateMachine driver,
             Runnable installLogManager,
             RaftMetaStorage voteStorage,
@@ -45,7 +46,8 @@ public final class LibraryOptions extends NodeOptions {
         this.checkpointDirectory = checkpointDirectory;
         setInitialConf(Membership.of(initialVoters, List.of()).toConfiguration());
         setFsm(driver);
-        setElectionTimeoutMs(PatchedNodeImpl.TIMEOUT_MILLIS);
+        setElectionTimeoutMs(
+                Math.clamp(3 * electionTimeout.toMillis(), PatchedNodeImpl.TIMEOUT_MILLIS, Integer.MAX_VALUE));
         setSnapshotIntervalSecs(0);
         setFilterBeforeCopyRemote(true);
         setRpcInstallSnapshotTimeout((int) CHECKPOINT_TRANSFER_TIMEOUT.toMillis());
@@ -73,7 +75,7 @@ public final class LibraryOptions extends NodeOptions {
             }
         });
         RaftOptions options = getRaftOptions();
-        options.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
+        options.setElectionHeartbeatFactor(getElectionTimeoutMs() / HEARTBEAT_INTERVAL_MILLIS);
         options.setDisruptorBufferSize(QUEUE_CAPACITY);
 
         options.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);

@@ -3,6 +3,7 @@ package org.mailrewind.raft.membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
 
@@ -11,12 +12,14 @@ public final class MembershipPlanner {
     private static final int MIN_VOTERS_AFTER_DEMOTION = 2;
     public static final long MAX_PROMOTION_LAG_ENTRIES = 1000;
     private static final long MAX_RESPONSIVE_SILENT_TICKS = 3;
+    private static final long MAX_RESPONSIVE_STALLED_TICKS = 10;
 
     private MembershipPlanner() {}
 
     public static boolean isCaughtUp(FollowerState follower) {
         return !follower.fenced()
                 && follower.silentTicks() <= MAX_RESPONSIVE_SILENT_TICKS
+                && follower.stalledTicks() <= MAX_RESPONSIVE_STALLED_TICKS
                 && follower.lagEntries() <= MAX_PROMOTION_LAG_ENTRIES;
     }
 
@@ -33,11 +36,13 @@ public final class MembershipPlanner {
      * Returns the next configuration, or {@code current} if there is nothing to do yet.
      *
      * @param target the replicas that the group should have, or null to keep the current ones
+     * @param hasAppliedLog a learner votes as soon as it has stored the log, but replaces a voter only once it could serve
      */
     public static Membership planNextStep(
             Membership current,
             @Nullable List<NodeAddress> target,
             Function<NodeAddress, FollowerState> followers,
+            Predicate<NodeAddress> hasAppliedLog,
             int demotionTicks) {
         List<NodeAddress> voters = new ArrayList<>(current.voters());
         List<NodeAddress> learners = new ArrayList<>(current.learners());
@@ -64,7 +69,10 @@ public final class MembershipPlanner {
                 return Membership.of(voters, learners);
             }
         }
-        if (target != null && voters.containsAll(target) && voters.size() > target.size()) {
+        if (target != null
+                && voters.containsAll(target)
+                && voters.size() > target.size()
+                && target.stream().allMatch(hasAppliedLog)) {
             return Membership.of(target, learners);
         }
         return Membership.of(voters, learners);

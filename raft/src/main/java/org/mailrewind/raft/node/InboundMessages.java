@@ -229,6 +229,7 @@ final class InboundMessages {
 
     private CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
         NodeAddress leader = NodeAddress.parse(request.getLeader());
+        context.electionTimeouts().recordHeartbeat(leader);
         HeartbeatResponse.Builder response = context.disk()
                 .getState()
                 .writeTo(HeartbeatResponse.newBuilder())
@@ -281,6 +282,14 @@ final class InboundMessages {
                     request.getHoldsAllCommittedEntries());
         }
         Incarnation<?, ?> replica = findRunning(request.getGroupId());
+        if (replica != null && request.getOffersLeadership()) {
+            return replica.elector
+                    .findHandOverObstacle()
+                    .thenApply(obstacle -> ProbeResponse.newBuilder()
+                            .setRunning(true)
+                            .setHandOverObstacle(obstacle.orElse(""))
+                            .build());
+        }
         if (replica != null
                 && request.getLastLogIndex() == 0
                 && replica.node.getMembership().listAllVoters().contains(NodeAddress.parse(request.getSender()))) {

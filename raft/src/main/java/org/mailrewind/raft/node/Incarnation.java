@@ -74,6 +74,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     final StoredEntries storedEntries;
     final StoredIndexes storedIndexes;
     final GroupExecutor executor;
+    final LeaderHandOver handOver;
 
     private final NodeContext context;
     private final GroupLog log;
@@ -95,7 +96,6 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final LogPosition discardedEntry;
     private final AtomicBoolean clearingMarkers = new AtomicBoolean();
     private final AtomicBoolean writingIndexes = new AtomicBoolean();
-    private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long criticalDiskTicks;
     private int tickCount;
@@ -159,6 +159,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.outbound = new OutboundMessages(context, executor, replicationPacer);
         this.proposals = new Proposals<>(node, executor);
         this.membershipChanges = new MembershipChanges(context, node, stateMachine::allowsPromotion);
+        this.handOver = new LeaderHandOver(context, this);
         this.applyProbe = context.applyMonitor().new Probe();
         this.checkpoints = new CheckpointScheduler(context, node, log, directory);
         this.checkpointStorage = new CheckpointDownload.Storage(
@@ -174,6 +175,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         try {
             if (node.init(new LibraryOptions(
                     voters,
+                    context.settings().electionTimeout(),
                     driver,
                     () -> node.installLogManager(logManager),
                     voteStorage,
@@ -370,11 +372,14 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         criticalDiskTicks = context.disk().getState().pressure() == DiskPressure.CRITICAL ? criticalDiskTicks + 1 : 0;
         applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         if (current != null) {
-            current.onTick();
+            current.onTick(elector::onStalledLeadership);
+            if (current.isApplyStalled()) {
+                handOver.scheduleHandOver(current, current.listFollowerAddresses());
+            }
         }
         Leadership servingNow = getServingLeadership();
         if (servingNow != null) {
-            membershipChanges.onTick(servingNow);
+            membershipChanges.onTick(servingNow, voters -> handOver.scheduleHandOver(servingNow, voters));
             handOverIfDiskIsLow(servingNow);
             // A hand-over would need this disk, to store the next term. The followers elect a successor instead.
             if (context.syncMonitor().isHung() && servingNow.isReplaceable()) {
@@ -428,14 +433,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
      */
     private void handOverIfDiskIsLow(Leadership current) {
         boolean awaitsHeartbeats = criticalDiskTicks > 0 && criticalDiskTicks <= context.getElectionTicks();
-        if (context.disk().isLow() && !awaitsHeartbeats && handingOver.compareAndSet(false, true)) {
-            Workers.runBlocking(() -> {
-                try {
-                    LeaderHandOver.handOverToAnyVoter(this, current);
-                } finally {
-                    handingOver.set(false);
-                }
-            });
+        if (context.disk().isLow() && !awaitsHeartbeats) {
+            handOver.scheduleHandOver(current, current.listFollowerAddresses());
         }
     }
 
@@ -638,6 +637,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                         peer,
                         Math.min(current.getFollower(peer).getBacklogEntries(), lastIndex),
                         current.getFollower(peer).silentTicks() * Ticks.TICK.toMillis(),
+                        current.isStalled(peer),
                         current.getFollower(peer).lastLogIndex() >= configurationIndex))
                 .toList();
     }

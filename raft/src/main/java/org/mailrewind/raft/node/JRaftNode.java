@@ -34,6 +34,7 @@ import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DiskOperation;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
+import org.mailrewind.raft.election.ElectionTimeouts;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.jraft.LibrarySetup;
@@ -120,11 +121,13 @@ public final class JRaftNode implements RaftNode {
         raftDirectory.getInodeRecord().recordInode();
         LogWriter logWriter = new LogWriter(log);
         DiskMonitor disk = new DiskMonitor(freeBytes, settings.diskReserveBytes());
+        ElectionTimeouts electionTimeouts = new ElectionTimeouts(settings.electionTimeout());
         NodeContext context = new NodeContext(
                 server.getAddress(),
                 settings,
                 client,
-                new HeartbeatSender(server.getAddress(), client),
+                electionTimeouts,
+                new HeartbeatSender(server.getAddress(), client, electionTimeouts),
                 logWriter,
                 runtimeRecord,
                 disk,
@@ -176,6 +179,7 @@ public final class JRaftNode implements RaftNode {
     }
 
     private void tick() {
+        context.electionTimeouts().onTick();
         context.applyMonitor().onTick();
         context.syncMonitor().onTick();
         List<Leadership> leaderships = new ArrayList<>();

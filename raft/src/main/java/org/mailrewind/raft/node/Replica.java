@@ -172,7 +172,7 @@ final class Replica<A, R> implements RaftGroup<A, R> {
         return runIfInService(running -> running.runAsLeader(leadership -> target.equals(context.address())
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(
-                        () -> LeaderHandOver.handOver(running, leadership, target), Workers::runBlocking)));
+                        () -> running.handOver.handOver(leadership, target), Workers::runBlocking)));
     }
 
     @Override

@@ -609,7 +609,7 @@ final class ReplicaSupervisor<A, R> {
         Incarnation<A, R> running = getRunning();
         if (running != null) {
             running.elector.retire();
-            LeaderHandOver.handOverToAnyVoter(running);
+            running.handOver.handOverBeforeStop();
             running.clearLossMarkersIfUnfenced();
         }
         stopped = true;

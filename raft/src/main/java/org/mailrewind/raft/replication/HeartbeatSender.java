@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.raft.election.ElectionTimeouts;
 import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.rpc.NodeAddress;
@@ -31,9 +32,11 @@ public final class HeartbeatSender {
     private final Map<NodeAddress, Long> minRoundTripNanos = new ConcurrentHashMap<>();
     private final String self;
     private final RpcClient client;
+    private final ElectionTimeouts timeouts;
     private final Map<NodeAddress, ReadQueue> readQueues = new ConcurrentHashMap<>();
 
-    public HeartbeatSender(NodeAddress self, RpcClient client) {
+    public HeartbeatSender(NodeAddress self, RpcClient client, ElectionTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.self = self.toString();
         this.client = client;
     }
@@ -77,6 +80,7 @@ public final class HeartbeatSender {
         long sendNanos = System.nanoTime();
         return client.call(peer, LibraryProtocol.HEARTBEAT, request.build(), TIMEOUT)
                 .thenAccept(response -> {
+                    timeouts.recordResponse(peer);
                     recordRoundTrip(peer, System.nanoTime() - sendNanos);
                     for (int i = 0; i < rounds.length; i++) {
                         leaderships.get(i).onResponse(peer, rounds[i], response.getGroups(i), response);

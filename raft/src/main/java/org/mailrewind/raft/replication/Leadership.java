@@ -24,6 +24,8 @@ import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;
 import org.mailrewind.raft.proto.IndexesByNode;
 import org.mailrewind.rpc.NodeAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term of a replica's leadership: what its followers last answered, and the read barriers that wait for them.
@@ -33,6 +35,7 @@ import org.mailrewind.rpc.NodeAddress;
  * started have been applied (ReadIndex, section 6.4 of Ongaro's dissertation).
  */
 public final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     private static final class Round {
         final CompletableFuture<Void> confirmation = new CompletableFuture<>();
@@ -51,6 +54,7 @@ public final class Leadership {
     private final NodeContext context;
     private final PatchedNodeImpl node;
     private final long term;
+    private final LeaderProgress progress;
     private final HeartbeatRequest.Group heartbeat;
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, Long> storedIndexes = new ConcurrentHashMap<>();
@@ -73,6 +77,7 @@ public final class Leadership {
         this.context = context;
         this.node = node;
         this.term = term;
+        this.progress = new LeaderProgress(node.getLastIndex());
         this.heartbeat = HeartbeatRequest.Group.newBuilder()
                 .setId(node.getGroupId())
                 .setTerm(term)
@@ -175,29 +180,21 @@ public final class Leadership {
 
     /** The leader counts as responsive, with {@link DiskState#UNKNOWN}. */
     private boolean hasResponsiveQuorum(Membership membership, Predicate<DiskState> condition) {
-        return membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * context.getElectionTicks()
+        return membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * getTimeoutTicks(peer)
                 && condition.test(getFollower(peer).disk()));
     }
 
-    /** Steps down when a quorum has been silent for two election timeouts, or a hand-over has lasted for one. */
-    public void onTick() {
+    /**
+     * Steps down when a quorum has been silent for two election timeouts, or a hand-over has lasted for one. It also does,
+     * after running {@code onStall}, when followers that are a quorum by themselves receive no entries.
+     */
+    public void onTick(Runnable onStall) {
         List<NodeAddress> peers = listFollowerAddresses();
         followers.keySet().retainAll(peers);
         for (NodeAddress peer : peers) {
-            followers.compute(peer, (_, known) -> {
-                FollowerState old = known == null ? FollowerState.UNKNOWN : known;
-                return new FollowerState(
-                        old.acknowledgedRound(),
-                        old.silentTicks() + 1,
-                        old.lastLogIndex(),
-                        old.lagEntries(),
-                        old.unappliedEntries(),
-                        old.fenced(),
-                        old.disk(),
-                        old.applyBacklog());
-            });
+            followers.compute(peer, (_, known) -> (known == null ? FollowerState.UNKNOWN : known).advanceTick());
         }
-        int timeoutTicks = context.getElectionTicks();
+        progress.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         Membership membership = node.getMembership();
         boolean connected = hasResponsiveQuorum(membership, _ -> true);
         quorumPressure = Arrays.stream(DiskPressure.values())
@@ -206,10 +203,50 @@ public final class Leadership {
                 .findFirst()
                 .orElse(DiskPressure.NONE);
         transferTicks = node.getNodeState() == State.STATE_TRANSFERRING ? transferTicks + 1 : 0;
-        if (!connected || transferTicks > timeoutTicks) {
-            String reason = connected ? "the hand-over timed out" : "a quorum is silent";
-            Workers.runBlocking(() -> node.stepDownTo(term, reason));
+        if (!connected) {
+            peers.forEach(context.electionTimeouts()::recordSilentFollower);
+            stepDown("a quorum is silent");
+        } else if (transferTicks > context.getElectionTicks()) {
+            stepDown("the hand-over timed out");
+        } else if (membership.hasQuorum(this::isStarved)) {
+            LOG.warn(
+                    "{} gives up the leadership of group {}: its heartbeats reach {}, but its entries do not; check the network's MTU",
+                    context.address(),
+                    node.getGroupId(),
+                    peers.stream().filter(this::isStarved).toList());
+            onStall.run();
+            stepDown("its entries reach no quorum");
         }
+    }
+
+    private void stepDown(String reason) {
+        Workers.runBlocking(() -> node.stepDownTo(term, reason));
+    }
+
+    private int getTimeoutTicks(NodeAddress peer) {
+        return context.electionTimeouts().getTimeoutTicks(peer);
+    }
+
+    /** A follower that needs a checkpoint receives no entry during its download. */
+    private boolean isStarved(NodeAddress peer) {
+        FollowerState follower = getFollower(peer);
+        return progress.isStarved(follower, getTimeoutTicks(peer))
+                && follower.lastLogIndex() + 1 >= node.getLogManager().getFirstLogIndex();
+    }
+
+    /** Returns whether {@code peer} has long lacked entries without receiving one. */
+    public boolean isStalled(NodeAddress peer) {
+        return LeaderProgress.isStalled(getFollower(peer), getTimeoutTicks(peer));
+    }
+
+    /** Returns whether {@code peer} could serve soon after an election. */
+    public boolean hasAppliedLog(NodeAddress peer) {
+        return peer.equals(context.address()) || progress.hasAppliedLog(getFollower(peer));
+    }
+
+    /** Returns whether this leader has long applied none of its committed entries. */
+    public boolean isApplyStalled() {
+        return progress.isApplyStalled(context.getElectionTicks());
     }
 
     public CompletableFuture<Void> requestBarrier() {
@@ -264,7 +301,7 @@ public final class Leadership {
 
     void onResponse(NodeAddress peer, long round, HeartbeatResponse.Group response, HeartbeatResponse nodeState) {
         if (response.getTerm() > term && node.getTerm() == term) {
-            Workers.runBlocking(() -> node.stepDownTo(term, peer + " has seen a later term"));
+            stepDown(peer + " has seen a later term");
         } else if (response.getAcknowledged()) {
             if (!response.getFenced()) {
                 recordStoredIndex(peer, response.getStoredIndex());
@@ -276,6 +313,7 @@ public final class Leadership {
                 return new FollowerState(
                         acknowledgedRound,
                         0,
+                        old == null || old.lastLogIndex() != response.getLastLogIndex() ? 0 : old.stalledTicks(),
                         response.getLastLogIndex(),
                         lagEntries,
                         response.getUnappliedEntries(),

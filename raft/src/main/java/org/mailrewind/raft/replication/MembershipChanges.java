@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
@@ -57,7 +58,7 @@ public final class MembershipChanges {
         }
     }
 
-    /** Fails the open request, unless a step is in progress: that may be the one by which the leader removes itself. */
+    /** Fails the open request, unless a step is in progress, which may complete it. */
     public void onTickWithoutLeadership() {
         if (pendingStep == null) {
             abandonRequest();
@@ -71,7 +72,8 @@ public final class MembershipChanges {
         }
     }
 
-    public void onTick(Leadership leadership) {
+    /** A leader never removes itself: it passes the remaining voters to {@code handOver}, and its successor does. */
+    public void onTick(Leadership leadership, Consumer<List<NodeAddress>> handOver) {
         Membership pending = pendingStep;
         if (pending != null) {
             Workers.runBlocking(() -> node.recheckCatchUp(pending));
@@ -90,9 +92,12 @@ public final class MembershipChanges {
                 current,
                 open == null ? null : open.replicas(),
                 leadership::getFollower,
+                leadership::hasAppliedLog,
                 Ticks.toTicks(context.settings().demotionTimeout()));
         boolean isPromotion = !current.voters().containsAll(next.voters());
-        if (!next.equals(current) && (!isPromotion || allowsPromotionInTerm.test(leadership.getTerm()))) {
+        if (!next.voters().contains(context.address())) {
+            handOver.accept(next.voters());
+        } else if (!next.equals(current) && (!isPromotion || allowsPromotionInTerm.test(leadership.getTerm()))) {
             pendingStep = next;
             LOG.info(
                     "Group {} changes to voters {} and learners {}", node.getGroupId(), next.voters(), next.learners());

@@ -11,6 +11,7 @@ import org.mailrewind.raft.concurrent.Ticks;
 import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
+import org.mailrewind.raft.election.ElectionTimeouts;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.NodeAddress;
@@ -21,6 +22,7 @@ public record NodeContext(
         NodeAddress address,
         RaftSettings settings,
         RpcClient client,
+        ElectionTimeouts electionTimeouts,
         HeartbeatSender heartbeats,
         LogWriter logWriter,
         RuntimeRecord runtimeRecord,

@@ -30,6 +30,9 @@ final class ListStateMachine implements StateMachine<String, Integer> {
     /** While set, {@link #endBatch} finds no disk space. */
     volatile boolean diskFull;
 
+    /** {@link #endBatch} waits for it. */
+    volatile CompletableFuture<Void> applyPermit = CompletableFuture.completedFuture(null);
+
     volatile Path stateDirectory;
 
     /** Simulates stored files that do not open, until the next {@link #reset}. */
@@ -80,6 +83,7 @@ final class ListStateMachine implements StateMachine<String, Integer> {
 
     @Override
     public void endBatch(long lastIndex) {
+        applyPermit.join();
         writeRetrier.execute(() -> {
             if (diskFull) {
                 throw new DiskFullException(new IllegalStateException("injected failure"));

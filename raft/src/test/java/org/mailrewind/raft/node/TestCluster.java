@@ -152,6 +152,7 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        nodes.forEach(node -> node.state.applyPermit.complete(null));
         nodes.forEach(Node::kill);
     }
 
