@@ -236,6 +236,7 @@ paths:
                         flags: {type: array, items: {type: string}}
                         internal_date: {type: string}
                         zone_minutes: {type: integer, description: The offset from UTC with which IMAP shows the date}
+                        modseq: {type: integer}
                         size_bytes: {type: integer}
                   next_page: {type: [string, "null"]}
     post:
@@ -838,6 +839,7 @@ components:
         uid_validity: {type: integer}
         uid_next: {type: integer}
         message_count: {type: integer}
+        highest_modseq: {type: integer}
         unseen_count: {type: integer}
         size_bytes: {type: integer}
     Verb:

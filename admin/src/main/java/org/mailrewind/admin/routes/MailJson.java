@@ -39,6 +39,7 @@ final class MailJson {
                 .put("uid_validity", Integer.toUnsignedLong(folder.getUidValidity()))
                 .put("uid_next", Integer.toUnsignedLong(folder.getUidNext()))
                 .put("message_count", folder.getMessageCount())
+                .put("highest_modseq", folder.getHighestModseq())
                 .put("unseen_count", folder.getUnseenCount())
                 .put("size_bytes", folder.getSizeBytes());
     }
@@ -49,6 +50,7 @@ final class MailJson {
                 .put("email_id", formatEmailId(message.getEmailId(), message.getEmailIdSalt()))
                 .put("internal_date", Names.formatTime(message.getInternalDateMs()))
                 .put("zone_minutes", message.getZoneMinutes())
+                .put("modseq", message.getModseq())
                 .put("size_bytes", message.getSizeBytes())
                 .set("flags", Json.toArray(Flags.toNames(message.getFlags())));
     }

@@ -17,7 +17,7 @@ import org.mailrewind.cli.api.Resource;
  *
  * <p>The list of folders is such an instant. Below its UIDNEXT a folder only loses messages, so a listing of those UIDs
  * is that instant's exactly if it has the folder's message count. Otherwise the folders that have changed are listed
- * again, as of a later instant. Deliveries alone never cause a repetition.
+ * again, as of a later instant. Deliveries alone never cause a repetition. Flags are that instant's if no listed message has a later MODSEQ.
  */
 record ConsistentListing(AdminClient client, String address) {
     private static final int MAX_PASS_COUNT = 30;
@@ -34,7 +34,7 @@ record ConsistentListing(AdminClient client, String address) {
      */
     record Result(JsonNode mailbox, List<String> changingFolders) {}
 
-    private record FolderVersion(long uidValidity, long uidNext, long messageCount) {}
+    private record FolderVersion(long uidValidity, long uidNext, long messageCount, long highestModseq) {}
 
     /** Refuses an alias and a deleted mailbox, whose descriptions have no folders. */
     JsonNode fetchMailbox() throws IOException, InterruptedException {
@@ -60,7 +60,8 @@ record ConsistentListing(AdminClient client, String address) {
                 FolderVersion version = new FolderVersion(
                         folder.path("uid_validity").asLong(),
                         folder.path("uid_next").asLong(),
-                        folder.path("message_count").asLong());
+                        folder.path("message_count").asLong(),
+                        folder.path("highest_modseq").asLong());
                 if (!version.equals(listedVersions.put(name, version)) && !tryVisitFolder(visitor, folder)) {
                     listedVersions.remove(name);
                     changingFolders.add(name);
@@ -83,6 +84,11 @@ record ConsistentListing(AdminClient client, String address) {
             }
             throw e;
         }
+    }
+
+    /** Returns whether a listed {@code message} has other flags than when {@code folder} was described. Release 0.4.0 does not tell. */
+    static boolean hasLaterFlags(JsonNode message, JsonNode folder) {
+        return message.path("modseq").asLong() > folder.path("highest_modseq").asLong(Long.MAX_VALUE);
     }
 
     /**

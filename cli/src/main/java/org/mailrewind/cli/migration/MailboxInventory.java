@@ -13,14 +13,18 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.mailrewind.cli.api.AdminClient;
+import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 
 /** Reads which messages the destination of an import holds, without downloading them. */
 record MailboxInventory(AdminClient client, String address) {
     private static final int BATCH_MESSAGE_COUNT = 256;
 
-    /** @param dateSeconds the INTERNALDATE, since 1970 */
-    record Item(String folder, long uid, String emailId, long sizeBytes, long dateSeconds) {}
+    /**
+     * @param dateSeconds the INTERNALDATE, since 1970
+     * @param isMarked whether it has {@code \Deleted}
+     */
+    record Item(String folder, long uid, String emailId, long sizeBytes, long dateSeconds, boolean isMarked) {}
 
     /** See {@link ConsistentListing#fetchMailbox}. */
     JsonNode fetchMailbox() throws IOException, InterruptedException {
@@ -88,6 +92,7 @@ record MailboxInventory(AdminClient client, String address) {
                 message.path("uid").asLong(),
                 message.path("email_id").asText(),
                 message.path("size_bytes").asLong(),
-                Instant.parse(message.path("internal_date").asText()).getEpochSecond());
+                Instant.parse(message.path("internal_date").asText()).getEpochSecond(),
+                Json.listStrings(message.path("flags")).contains("\\Deleted"));
     }
 }

@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ import org.mailrewind.model.FolderNames;
  */
 public final class MaildirExporter {
     private static final int MAX_FILE_NAME_BYTES = 255;
+    private static final int MAX_FLAG_RETRY_COUNT = 3;
     private static final int PROGRESS_INTERVAL_MESSAGES = 32;
 
     // Any file system can store the times in between.
@@ -56,6 +58,7 @@ public final class MaildirExporter {
     private final ProgressBar progress;
     private final ConsistentListing listing;
     private final Map<String, ExportedFolder> exportedFolders = new HashMap<>();
+    private final Map<String, Integer> flagRetryCounts = new HashMap<>();
     private final ArrayNode warnings = Json.createArray(List.of());
     private final ArrayNode failures = Json.createArray(List.of());
     private final LongAdder exportedCount = new LongAdder();
@@ -281,6 +284,8 @@ public final class MaildirExporter {
                 writer.writeControlFile(MaildirFormat.UID_LIST_FILE, uidListHeader + "\n");
             }
             MaildirKeywords keywords = new MaildirKeywords(directory, writer);
+            Set<String> laterFlags = new HashSet<>();
+            LongAdder laterCount = new LongAdder();
             boolean complete = listing.readMessages("messages", folder, page -> {
                 keywords.assignLetters(page.valueStream()
                         .flatMap(message -> Json.listStrings(message.path("flags")).stream())
@@ -295,7 +300,12 @@ public final class MaildirExporter {
                             message.path("email_id").asText(),
                             uid,
                             message.path("size_bytes").asLong());
-                    Path file = keywords.encodeFlags(baseName, Json.listStrings(message.path("flags")));
+                    List<String> flags = Json.listStrings(message.path("flags"));
+                    if (ConsistentListing.hasLaterFlags(message, folder)) {
+                        laterCount.increment();
+                        laterFlags.addAll(flags);
+                    }
+                    Path file = keywords.encodeFlags(baseName, flags);
                     exportMessage(message, date, existingFiles.get(baseName), file, downloader, writer);
                     uidsByBaseName.put(baseName, uid);
                     if (date.isBefore(MIN_PORTABLE_DATE) || date.isAfter(MAX_PORTABLE_DATE)) {
@@ -311,8 +321,16 @@ public final class MaildirExporter {
                         + ", because a Maildir folder holds at most 26; `mailbox import` restores it");
             }
             exportedFolders.put(name, new ExportedFolder(uidListHeader, uidsByBaseName, errors));
-            return complete;
+            return complete && (laterCount.sum() == 0 || acceptsLaterFlags(name, laterFlags));
         }
+    }
+
+    /**
+     * A user who keeps reading must not fail the export, so later flags are accepted in the end. A later {@code \Deleted} never is:
+     * it can be the second half of a move, whose copy the export lacks.
+     */
+    private boolean acceptsLaterFlags(String folder, Set<String> flags) {
+        return flagRetryCounts.merge(folder, 1, Integer::sum) > MAX_FLAG_RETRY_COUNT && !flags.contains("\\Deleted");
     }
 
     private static void createSubdirectories(Path directory) throws IOException {

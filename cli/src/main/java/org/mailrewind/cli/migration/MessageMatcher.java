@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,12 +66,18 @@ final class MessageMatcher {
         boolean isExport = sources.stream().anyMatch(source -> source.message().exportedEmailId() != null);
         Map<Item, String> storedDigests = inventory.fetchDigests(
                 folder -> isExport || sourceFolders.contains(folder), item -> sizes.contains(item.sizeBytes()));
+        // A client's next expunge removes a marked message, so it cannot stand for an unmarked one.
+        Map<Item, String> markedDigests = new LinkedHashMap<>(storedDigests);
+        markedDigests.keySet().removeIf(item -> !item.isMarked());
         Set<Message> superseded = findSuperseded(sources, storedDigests);
+        storedDigests.keySet().removeIf(Item::isMarked);
         List<Source> current = sources.stream()
                 .filter(source -> !source.message().origin().isOutdated())
                 .sorted(Comparator.comparing(Source::releasedVariant))
                 .toList();
-        Map<Message, String> existing = pairMessages(current, storedDigests);
+        Map<Message, String> existing = new HashMap<>();
+        pairMessages(current.stream().filter(source -> source.item().isMarked()).toList(), markedDigests, existing);
+        pairMessages(current, storedDigests, existing);
         List<Source> exact =
                 current.stream().filter(source -> !source.releasedVariant()).toList();
         return new Matches(existing, findPairedCopies(exact, existing.keySet()), superseded);
@@ -151,9 +158,9 @@ final class MessageMatcher {
         return pairedCopies;
     }
 
-    /** Removes the items that it pairs from {@code storedDigests}. */
-    private static Map<Message, String> pairMessages(List<Source> sources, Map<Item, String> storedDigests) {
-        Map<Message, String> existing = new HashMap<>();
+    /** Adds its pairs to {@code existing}, and removes their items from {@code storedDigests}. */
+    private static void pairMessages(
+            List<Source> sources, Map<Item, String> storedDigests, Map<Message, String> existing) {
         for (Function<Item, Object> criterion : CRITERIA) {
             Map<Key, Deque<Item>> unpaired = new HashMap<>();
             storedDigests.forEach((item, digest) -> unpaired.computeIfAbsent(
@@ -168,7 +175,6 @@ final class MessageMatcher {
                 }
             }
         }
-        return existing;
     }
 
     /** Reads only the messages that can have a match, so an import into an empty mailbox reads few or none. */
@@ -206,7 +212,8 @@ final class MessageMatcher {
                 message.uid(),
                 Objects.requireNonNullElse(message.exportedEmailId(), ""),
                 email.length,
-                message.internalDate().getEpochSecond());
+                message.internalDate().getEpochSecond(),
+                message.flags().contains("\\Deleted"));
         return new Source(message, item, DigestUtils.sha256Hex(email), releasedVariant);
     }
 

@@ -3,11 +3,14 @@ package org.mailrewind.systemtests;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.cli.migration.MaildirExporter;
+import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.systemtests.fixture.Emails;
 import org.mailrewind.systemtests.fixture.ExternalProgram;
 import org.mailrewind.systemtests.fixture.MailClient;
@@ -149,6 +154,62 @@ class MigrationIT {
                 .isEqualTo(1);
         try (MailClient client = CLUSTER.login(address)) {
             assertThat(client.listSubjects("Valid")).containsExactly("kept");
+        }
+    }
+
+    /** The progress bar's first line shows that the export has begun with INBOX. */
+    @Test
+    void exportDuringAMoveByCopyHasTheCopy() throws Exception {
+        String address = CLUSTER.createMailbox();
+        CLUSTER.deliver(address, "moved");
+        CLUSTER.multiplyInbox(address, 1024);
+        Path maildir = directory.resolve("moving");
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            for (String command : List.of("CREATE Projects", "SELECT INBOX", "COPY 1 Projects", "SELECT Projects")) {
+                imap.runImap(command);
+            }
+            PrintWriter progress = new PrintWriter(Writer.nullWriter()) {
+                private boolean hasMoved;
+
+                @Override
+                public void write(String text) {
+                    if (!hasMoved) {
+                        hasMoved = true;
+                        assertThat(maildir.resolve(".Projects")).doesNotExist();
+                        assertThatCode(() -> {
+                                    imap.runImap("COPY 1 Archive");
+                                    imap.runImap("STORE 1 +FLAGS (\\Deleted)");
+                                })
+                                .doesNotThrowAnyException();
+                    }
+                }
+            };
+
+            new MaildirExporter(CLUSTER.createAdminClient(), address, new ProgressBar(progress)).exportMailbox(maildir);
+        }
+
+        assertThat(maildir.resolve(".Projects/cur")).isDirectoryContaining("glob:**:2,T");
+        assertThat(maildir.resolve(".Archive/cur")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void messageMarkedDeletedDoesNotStandForAnUnmarkedOne() throws Exception {
+        String address = CLUSTER.createMailbox();
+        CLUSTER.deliver(address, "marked");
+        String exported = directory.resolve("unmarked").toString();
+        CLUSTER.run("mailbox", "export", address, "--maildir", exported);
+        try (Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("SELECT INBOX");
+            imap.runImap("STORE 1 +FLAGS (\\Deleted)");
+            for (int expectedCount : List.of(1, 0)) {
+                JsonNode result = CLUSTER.run("mailbox", "import", address, "--maildir", exported);
+                assertThat(result.get("imported").asInt()).isEqualTo(expectedCount);
+            }
+            imap.runImap("CLOSE");
+        }
+
+        try (MailClient client = CLUSTER.login(address)) {
+            assertThat(client.listSubjects("INBOX")).containsExactly("marked");
         }
     }
 
