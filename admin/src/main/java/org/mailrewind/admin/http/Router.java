@@ -77,6 +77,7 @@ public final class Router {
 
     private final Authenticator authenticator;
     private final List<Route> routes = new ArrayList<>();
+    private final Map<String, List<String>> parametersByAction = new HashMap<>();
     private final Set<String> helpdeskRoutes = new HashSet<>();
     private final Map<String, BiConsumer<String, Router>> registrarsByParameter = new HashMap<>();
     /** Each level has its own, so that long polls of a read-only token keep out neither probes nor an operator's action. */
@@ -107,8 +108,14 @@ public final class Router {
         addEndpoint("GET", path, Access.READ, handler);
     }
 
-    /** Adds an endpoint that a read-only token may not call. */
-    public void addAction(String method, String path, Handler<JsonNode> handler) {
+    /**
+     * Adds an endpoint that a read-only token may not call. Unless it is a GET, it refuses other query parameters than {@code
+     * parameters}, because ignoring one such as {@code dry_run} would change more than the caller meant.
+     */
+    public void addAction(String method, String path, Handler<JsonNode> handler, String... parameters) {
+        if (!method.equals("GET")) {
+            parametersByAction.put(method + " " + API_PREFIX + path, List.of(parameters));
+        }
         addEndpoint(method, path, Access.ADMIN, handler);
     }
 
@@ -196,6 +203,7 @@ public final class Router {
                     .toResponse();
         }
         try {
+            checkParameters(route, request);
             String address = request.pathParameters().get("address");
             if (address != null) {
                 request.token().orElseThrow().checkAddress(address);
@@ -209,6 +217,16 @@ public final class Router {
             return error.toResponse();
         } finally {
             permits.release();
+        }
+    }
+
+    private void checkParameters(Route route, Request request) {
+        List<String> accepted = parametersByAction.get(route.method() + " " + route.path());
+        for (String name : request.queryParameters().keySet()) {
+            if (accepted != null && !accepted.contains(name)) {
+                throw ApiException.invalid("unknown query parameter '" + name + "'; this request accepts "
+                        + (accepted.isEmpty() ? "none" : String.join(", ", accepted)));
+            }
         }
     }
 

@@ -60,7 +60,7 @@ public record MailboxRoutes(Backend backend) {
         router.addQuery("/mailboxes/{address}", request -> describeMailbox(getAddress(backend, request)));
         router.addAction("PATCH", "/mailboxes/{address}", this::updateMailbox);
         router.addQuery("/mailboxes/{address}/history", this::getHistory);
-        router.addAction("PUT", "/aliases/{alias}", this::setAlias);
+        router.addAction("PUT", "/aliases/{alias}", this::setAlias, "replace");
         router.addAction("DELETE", "/aliases/{alias}", this::removeAlias);
     }
 

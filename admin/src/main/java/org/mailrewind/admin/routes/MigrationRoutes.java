@@ -67,9 +67,21 @@ public final class MigrationRoutes {
 
     public void register(Router router) {
         router.addAction("POST", "/mailboxes/{address}/imports", this::startImport);
-        router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder);
-        router.addAction("POST", "/mailboxes/{address}/messages", this::importMessage);
-        router.addAction("POST", "/mailboxes/{address}/subscriptions", this::importSubscription);
+        router.addAction("POST", "/mailboxes/{address}/folders", this::importFolder, "operation_id");
+        router.addAction(
+                "POST",
+                "/mailboxes/{address}/messages",
+                this::importMessage,
+                "folder",
+                "operation_id",
+                "source_id",
+                "previous_source_id",
+                "flags",
+                "flags_size_bytes",
+                "internal_date",
+                "zone_minutes",
+                "uid");
+        router.addAction("POST", "/mailboxes/{address}/subscriptions", this::importSubscription, "operation_id");
         router.addAction("GET", "/mailboxes/{address}/inventory", this::listInventory);
         router.addAction("GET", "/mailboxes/{address}/messages", request -> listMessages(request, "mailbox export"));
         router.addAction("GET", "/mailboxes/{address}/emails", this::readSmallEmails);

@@ -37,8 +37,8 @@ public record NoticeRoutes(Backend backend) {
     public void register(Router router) {
         router.addQuery("/notice", _ -> describeSettings());
         router.addQuery("/notice/preview", request -> NoticePreview.render(backend, request));
-        router.addAction("POST", "/notice", this::setWording);
-        router.addAction("DELETE", "/notice", this::resetWording);
+        router.addAction("POST", "/notice", this::setWording, "domain", "undo", "replace");
+        router.addAction("DELETE", "/notice", this::resetWording, "domain", "undo");
     }
 
     /** Parses the field {@code notice} of an undo request. */

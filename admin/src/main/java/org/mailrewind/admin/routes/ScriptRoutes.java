@@ -44,9 +44,9 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
         router.addQuery("/mailboxes/{address}/scripts", request -> listScripts(getAddress(request)));
         // A script holds a user's own text, as an email does.
         router.addAction("GET", "/mailboxes/{address}/scripts/{name}", this::getScript);
-        router.addAction("PUT", "/mailboxes/{address}/scripts/{name}", this::putScript);
-        router.addAction("DELETE", "/mailboxes/{address}/scripts/{name}", this::deleteScript);
-        router.addAction("PUT", "/mailboxes/{address}/active-script", this::activateScript);
+        router.addAction("PUT", "/mailboxes/{address}/scripts/{name}", this::putScript, "operation_id");
+        router.addAction("DELETE", "/mailboxes/{address}/scripts/{name}", this::deleteScript, "operation_id");
+        router.addAction("PUT", "/mailboxes/{address}/active-script", this::activateScript, "operation_id");
     }
 
     private JsonNode listScripts(String address) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.client.proto.ChangeTotal;
 import org.mailrewind.client.proto.MailboxError;
@@ -27,9 +28,11 @@ import org.mailrewind.coordinator.state.UndoDirectives;
 final class UndoJson {
     private final Topology topology;
     private final long nowMs;
+    private final boolean showsUserScript;
 
-    /** {@code nowMs} is the coordinator's time. */
-    UndoJson(Topology topology, long nowMs) {
+    /** {@code nowMs} is the coordinator's time. A read-only token does not see a user's script. */
+    UndoJson(Topology topology, long nowMs, AdminToken token) {
+        showsUserScript = !token.readOnly();
         this.topology = topology;
         this.nowMs = nowMs;
     }
@@ -273,10 +276,12 @@ final class UndoJson {
                         Json.toArray(verification.getTotals().getMostChangedList(), UndoJson::describeMailboxTotal));
     }
 
-    private static ObjectNode describeRepair(Repair repair) {
+    private ObjectNode describeRepair(Repair repair) {
+        String userScript =
+                showsUserScript ? repair.getUserFilterSource() : "# Only an admin token can read this script.";
         ObjectNode json = Json.createObject()
                 .put("filter", repair.hasFilterSource() ? repair.getFilterSource() : null)
-                .put("user_filter", repair.hasUserFilterSource() ? repair.getUserFilterSource() : null)
+                .put("user_filter", repair.hasUserFilterSource() ? userScript : null)
                 .put("override_later_filters", repair.getOverridesLaterFilters())
                 .put(
                         "superseding_filter_version",

@@ -74,21 +74,21 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             "notice");
 
     public void register(Router router) {
-        router.addQuery("/undos", _ -> listUndos());
-        router.addQuery("/undo", request -> describeUndo(getUndoId(request), Backend.getWaitMs(request)));
+        router.addQuery("/undos", this::listUndos);
+        router.addQuery("/undo", request -> describeUndo(request, getUndoId(request), Backend.getWaitMs(request)));
         router.addQuery("/undo/report", this::getReport);
         router.addQuery(
                 "/undo/unchanged", request -> UnchangedVerdicts.listPage(backend, request, getReplayedUndo(request)));
         router.addQuery("/undo/inspect", this::inspectMailbox);
         router.addAction("POST", "/undo/rewind", this::rewind);
         router.addAction("POST", "/undo/run", this::run);
-        router.addAction("POST", "/undo/repair", this::repair);
-        router.addAction("POST", "/undo/replay", this::replay);
-        router.addAction("POST", "/undo/commit", this::commit);
-        router.addAction("POST", "/undo/abort", request -> act(request, UndoAction.UNDO_ACTION_ABORT));
-        router.addAction("POST", "/undo/pause", request -> act(request, UndoAction.UNDO_ACTION_PAUSE));
-        router.addAction("POST", "/undo/resume", request -> act(request, UndoAction.UNDO_ACTION_RESUME));
-        router.addAction("POST", "/undo/verify", request -> act(request, UndoAction.UNDO_ACTION_VERIFY));
+        router.addAction("POST", "/undo/repair", this::repair, "id");
+        router.addAction("POST", "/undo/replay", this::replay, "id");
+        router.addAction("POST", "/undo/commit", this::commit, "id");
+        router.addAction("POST", "/undo/abort", request -> act(request, UndoAction.UNDO_ACTION_ABORT), "id");
+        router.addAction("POST", "/undo/pause", request -> act(request, UndoAction.UNDO_ACTION_PAUSE), "id");
+        router.addAction("POST", "/undo/resume", request -> act(request, UndoAction.UNDO_ACTION_RESUME), "id");
+        router.addAction("POST", "/undo/verify", request -> act(request, UndoAction.UNDO_ACTION_VERIFY), "id");
         router.addAction("POST", "/undo/release", this::releaseHistory);
     }
 
@@ -110,7 +110,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
 
     private JsonNode rewind(Request request) throws InterruptedException {
         Fields fields = request.readFields(REWIND_FIELDS.toArray(String[]::new));
-        return describeUndo(open(request, fields, UndoGoal.UNDO_GOAL_MANUAL), REWIND_WAIT_MS);
+        return describeUndo(request, open(request, fields, UndoGoal.UNDO_GOAL_MANUAL), REWIND_WAIT_MS);
     }
 
     private JsonNode run(Request request) throws InterruptedException {
@@ -118,7 +118,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .flatMap(List::stream)
                 .toArray(String[]::new));
         UndoGoal goal = fields.getBoolean("commit", true) ? UndoGoal.UNDO_GOAL_COMMIT : UndoGoal.UNDO_GOAL_REPLAY;
-        return describeUndo(open(request, fields, goal), 0);
+        return describeUndo(request, open(request, fields, goal), 0);
     }
 
     private JsonNode repair(Request request) throws InterruptedException {
@@ -215,6 +215,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
 
     private JsonNode change(Request request, ChangeUndo.Builder change, int waitMs) throws InterruptedException {
         return describeUndo(
+                request,
                 backend.submit(request, Command.newBuilder().setChangeUndo(change.setUndo(getUndoId(request)))),
                 waitMs);
     }
@@ -412,9 +413,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .toList();
     }
 
-    private JsonNode listUndos() throws InterruptedException {
+    private JsonNode listUndos(Request request) throws InterruptedException {
         CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
-        UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
+        UndoJson json = new UndoJson(
+                backend.getTopology(), state.getTimeMs(), request.token().orElseThrow());
         CommittedUndos committed = new CommittedUndos(state.getUndosList());
         return Json.createObject(
                 "undos",
@@ -427,9 +429,10 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                                         Json.toArray(committed.listRevertingIds(undo), Names::formatUndo))));
     }
 
-    private JsonNode describeUndo(long id, int waitMs) throws InterruptedException {
+    private JsonNode describeUndo(Request request, long id, int waitMs) throws InterruptedException {
         CoordinatorState state = queryUndo(id, waitMs);
-        UndoJson json = new UndoJson(backend.getTopology(), state.getTimeMs());
+        UndoJson json = new UndoJson(
+                backend.getTopology(), state.getTimeMs(), request.token().orElseThrow());
         return States.findLatestUndo(state)
                 .map(json::describeStatus)
                 .orElseGet(json::describeAbsence)

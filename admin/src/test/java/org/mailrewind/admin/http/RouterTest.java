@@ -45,8 +45,22 @@ class RouterTest {
         }
     }
 
+    @Test
+    void actionRefusesAnUnknownQueryParameter() {
+        router.addAction("POST", "/purges", _ -> Json.createObject(), "id");
+
+        assertThat(getStatus(HttpMethod.POST, Router.API_PREFIX + "/purges?id=1", "admin-secret"))
+                .isEqualTo(200);
+        assertThat(getStatus(HttpMethod.POST, Router.API_PREFIX + "/purges?id=1&dry_run=true", "admin-secret"))
+                .isEqualTo(400);
+    }
+
     private int getStatus(String path, String secret) {
-        HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
+        return getStatus(HttpMethod.GET, path, secret);
+    }
+
+    private int getStatus(HttpMethod method, String path, String secret) {
+        HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path);
         head.headers().set("Authorization", "Bearer " + secret);
         return router.admit(head, "127.0.0.1")
                 .execution()

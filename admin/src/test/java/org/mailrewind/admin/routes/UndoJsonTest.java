@@ -9,6 +9,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.client.proto.UndoMailboxView;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.Undo;
@@ -37,9 +38,23 @@ class UndoJsonTest {
                 .getTotalsBuilder()
                 .setVerbsReplayed(1000);
 
-        JsonNode status = new UndoJson(Topology.getDefaultInstance(), 0).describeStatus(undo.build());
+        JsonNode status = describeStatus(undo, AdminToken.Role.ADMIN);
 
         assertThat(status.required("seconds_left").asDouble()).isEqualTo(expectedSeconds);
+    }
+
+    @Test
+    void readOnlyTokenDoesNotSeeAUsersScript() {
+        Undo.Builder undo = Undo.newBuilder();
+        undo.getRepairBuilder().setUserFilterSource("# private");
+
+        assertThat(describeStatus(undo, AdminToken.Role.ADMIN).toString()).contains("private");
+        assertThat(describeStatus(undo, AdminToken.Role.READ).toString()).doesNotContain("private");
+    }
+
+    private static JsonNode describeStatus(Undo.Builder undo, AdminToken.Role role) {
+        return new UndoJson(Topology.getDefaultInstance(), 0, new AdminToken("name", "secret", role))
+                .describeStatus(undo.build());
     }
 
     @Test

@@ -217,10 +217,14 @@ public final class MaildirReader {
                             + MaildirFormat.KEYWORDS_FILE + " does not define it");
                 }
             });
+            MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(baseName);
+            if (exported == null) {
+                // On another server, any client can set the mark of a notice.
+                flags.removeIf(Flags.UNDO_NOTICE_KEYWORD::equalsIgnoreCase);
+            }
             List<String> validFlags = selectValidFlags(flags, losses);
             warnings.addAll(losses);
             long uid = removed ? 0 : uidList.uidsByBaseName().getOrDefault(baseName, 0L);
-            MaildirFormat.ExportedName exported = MaildirFormat.findExportedName(baseName);
             Origin origin = Origin.MAILDIR;
             if (exported != null && uid == 0 && uidList.uidValidity() != 0) {
                 origin = deletedBaseNames.contains(baseName) ? Origin.DELETED_EXPORT : Origin.STALE_EXPORT;

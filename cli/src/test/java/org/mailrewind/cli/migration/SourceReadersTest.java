@@ -264,6 +264,16 @@ class SourceReadersTest {
     }
 
     @Test
+    void anotherServersMessageCannotBecomeANotice() throws IOException {
+        writeFile("dovecot-keywords", "0 $undonotice\n1 work\n");
+        writeFile("cur/a:2,ab", "Subject: a\n\n");
+
+        assertThat(MaildirReader.readFolders(directory).getFirst().messages())
+                .extracting(Message::flags)
+                .containsExactly(List.of("work"));
+    }
+
+    @Test
     void thunderbirdsForwardedBitBecomesAKeyword() throws IOException {
         assertThat(readMbox(SEPARATOR + "X-Mozilla-Status: 1001\n\nbody\n")
                         .getFirst()
