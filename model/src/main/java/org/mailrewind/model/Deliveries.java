@@ -139,4 +139,29 @@ public final class Deliveries {
     public static Verdict getSiteVerdict(UserFilterRun run) {
         return run.hasSiteVerdict() ? run.getSiteVerdict() : KEEP;
     }
+
+    /** Returns the site filter's verdict as the user's script got it. */
+    public static Verdict getResolvedSiteVerdict(UserFilterRun run) {
+        return run.hasResolvedSiteVerdict() ? run.getResolvedSiteVerdict() : getSiteVerdict(run);
+    }
+
+    /** Returns {@code verdict} with one INBOX target in place of those that stand for INBOX, or itself if no folder is missing. */
+    public static Verdict resolveMissingFolders(Verdict verdict, Predicate<String> folderExists) {
+        if (KEEP.equals(verdict)) {
+            return verdict;
+        }
+        Verdict.Builder resolved = Verdict.newBuilder();
+        Target.Builder inbox = null;
+        boolean hasMissingFolder = false;
+        for (Target target : verdict.getTargetsList()) {
+            if (resolveFolder(target, verdict, folderExists).equals(FolderNames.INBOX)) {
+                hasMissingFolder |= !target.getFolder().equals(FolderNames.INBOX);
+                inbox = inbox == null ? resolved.addTargetsBuilder() : inbox;
+                inbox.clear().mergeFrom(target).setFolder(FolderNames.INBOX);
+            } else {
+                resolved.addTargets(target);
+            }
+        }
+        return hasMissingFolder ? resolved.build() : verdict;
+    }
 }

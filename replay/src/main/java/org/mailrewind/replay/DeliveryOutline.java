@@ -32,6 +32,7 @@ public final class DeliveryOutline {
     private boolean isDuplicate;
     private int folderCount;
     private boolean followsRefusal;
+    private boolean hasUnsentMail;
     private @Nullable UserFilterRun userFilter;
     private Verdict verdict = Verdict.getDefaultInstance();
 
@@ -66,6 +67,7 @@ public final class DeliveryOutline {
         isDuplicate = false;
         folderCount = 0;
         followsRefusal = false;
+        hasUnsentMail = false;
         userFilter = null;
         verdict = Verdict.getDefaultInstance();
         for (in.offset = start; in.offset < end; ) {
@@ -82,6 +84,7 @@ public final class DeliveryOutline {
                 case Deliver.USER_FILTER_FIELD_NUMBER ->
                     userFilter = USER_FILTER_RUNS.decodeRange(in.bytes, in.valueStart, in.offset);
                 case Deliver.FOLLOWS_REFUSAL_FIELD_NUMBER -> followsRefusal = in.value != 0;
+                case Deliver.UNSENT_MAIL_FIELD_NUMBER -> hasUnsentMail = true;
                 case Deliver.FOLDERS_FIELD_NUMBER -> folderCount++;
                 default -> {}
             }
@@ -148,6 +151,11 @@ public final class DeliveryOutline {
     /** Returns whether this is the system's repeat after a refused forward, on which no filter runs. */
     public boolean followsRefusal() {
         return followsRefusal;
+    }
+
+    /** Returns whether this {@link #followsRefusal} and names its outgoing mail, as from feature level 5. */
+    public boolean hasUnsentMail() {
+        return hasUnsentMail;
     }
 
     public boolean isRepeat() {

@@ -14,7 +14,9 @@ public final class Diffs {
 
     /** A mailbox gets a notice exactly if its diff has a record that users can observe. */
     public static boolean needsNotice(MailboxDiff diff) {
-        return diff.getChangesCount() > 0 || diff.getFoldersCount() > 0 || diff.hasUserFilter();
+        return diff.getChangesCount() > 0
+                || diff.getFoldersCount() > 0
+                || (diff.getUserFilter().hasReport() && !diff.getDeleted());
     }
 
     /** Returns the folder before the cutover, or the empty string for a restored message. */

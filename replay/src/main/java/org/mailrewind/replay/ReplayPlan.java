@@ -1,6 +1,8 @@
 package org.mailrewind.replay;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +82,10 @@ public final class ReplayPlan {
 
     public Repair getOpenRepair() {
         return open;
+    }
+
+    public Collection<Repair> listCommittedRepairs() {
+        return Collections.unmodifiableCollection(committedByUndo.values());
     }
 
     public Repair getCommittedRepair(long undo) {

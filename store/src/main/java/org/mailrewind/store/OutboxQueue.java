@@ -24,7 +24,7 @@ public final class OutboxQueue {
     private static final byte[] FIRST_REJECTION_KEY = Keys.of(Keys.OUTBOX_QUEUE, 1);
 
     /** A queued entry, and the time from which it may be sent. */
-    public record Item(MailboxId mailbox, long emailId, OutgoingAction action, long dueTimeMs) {}
+    public record Item(MailboxId mailbox, long emailId, OutgoingAction action, long queuePosition, long dueTimeMs) {}
 
     private final long rejectDelayMs;
     private byte[] nextKey = Keys.of(Keys.OUTBOX_QUEUE, 0);
@@ -34,18 +34,39 @@ public final class OutboxQueue {
         rejectDelayMs = rejectDelay.toMillis();
     }
 
+    /** Moves the pass beyond the entries that {@code shard} has, except for the rejections that are not due at {@code timeMs}. */
+    public void skipDueItems(ShardReader shard, long timeMs) {
+        nextKey = Keys.start(Keys.OUTBOX_QUEUE)
+                .putOrdered(0)
+                .putOrdered(shard.getPosition() + 1)
+                .build();
+        nextRejectionKey = getRejectionEndKey(timeMs);
+    }
+
+    private byte[] getRejectionEndKey(long timeMs) {
+        return Keys.of(Keys.OUTBOX_QUEUE, Math.max(0, timeMs - rejectDelayMs) + 1);
+    }
+
     /** Returns the number of queued entries, due or not. */
     public static long readSize(Rows rows) {
         byte[] value = rows.get(META, SIZE_KEY);
         return value == null ? 0 : new Decoder(value).readVarint();
     }
 
+    /** Returns the position up to which a lost timeline may have sent the queued entries, or zero. They must not be sent. */
+    public static long getLostPosition(ShardReader shard) {
+        return shard.listGaps().stream()
+                .filter(HistoryGap::renewsUidValidity)
+                .mapToLong(HistoryGap::startPosition)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the pass's next items that are due at {@code timeMs}: up to {@code limit} rejections, and as many others. */
     public List<Item> takeDueItems(ShardReader shard, long timeMs, int limit) {
         List<Item> items = new ArrayList<>();
         nextKey = readItems(shard, nextKey, FIRST_REJECTION_KEY, limit, items);
-        byte[] endKey = Keys.of(Keys.OUTBOX_QUEUE, Math.max(0, timeMs - rejectDelayMs) + 1);
-        nextRejectionKey = readItems(shard, nextRejectionKey, endKey, limit, items);
+        nextRejectionKey = readItems(shard, nextRejectionKey, getRejectionEndKey(timeMs), limit, items);
         return items;
     }
 
@@ -59,7 +80,7 @@ public final class OutboxQueue {
             for (int count = 0; count < limit && cursor.next(); count++) {
                 Decoder key = new Decoder(cursor.getKey(), 1);
                 long delayMs = key.readOrdered() == 0 ? 0 : rejectDelayMs;
-                key.readOrdered();
+                long queuePosition = key.readOrdered();
                 MailboxId mailbox = new MailboxId(key.readFixed());
                 key.skip(1);
                 items.add(new Item(
@@ -69,6 +90,7 @@ public final class OutboxQueue {
                                 .setKindValue(key.readByte())
                                 .setRecipient(key.readString())
                                 .build(),
+                        queuePosition,
                         new Decoder(cursor.getValue()).readVarint() + delayMs));
                 next = Arrays.copyOf(cursor.getKey(), cursor.getKey().length + 1);
             }

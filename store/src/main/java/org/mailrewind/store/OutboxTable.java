@@ -2,7 +2,10 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutboxState;
@@ -30,6 +33,11 @@ public final class OutboxTable {
         return value == null ? null : decodeEntry(value);
     }
 
+    /** Returns the email's queued entries. */
+    public List<OutboxEntry> listQueuedEntries(long emailId) {
+        return listQueuedEntries(mailbox.rows, Keys.of(mailbox.id, Keys.OUTBOX_ENTRY, emailId));
+    }
+
     /** Returns whether the relay has, or may have, accepted the mail. */
     public static boolean mayBeSent(OutboxEntry entry) {
         return entry.getState() == OutboxState.OUTBOX_STATE_SENT
@@ -45,7 +53,7 @@ public final class OutboxTable {
     /**
      * Queues mail for the verb at {@code position}, unless it has an entry that is not withdrawn.
      *
-     * @param request has the email id, the mail and the delivery's position
+     * @param request has the email id, the mail, the delivery's position and, from feature level 5, the fallback
      */
     public void queueMail(OutboxEntry request, long position) {
         OutgoingMail mail = request.getMail();
@@ -54,8 +62,11 @@ public final class OutboxTable {
             return;
         }
         if (mail.getAliasCandidatesCount() == 0 ? tryRecordReply(request) : isReplyDue(mail)) {
-            putEntry(Objects.requireNonNullElse(earlier, request).toBuilder()
-                    .setMail(mail)
+            OutboxEntry.Builder entry = Objects.requireNonNullElse(earlier, request).toBuilder();
+            if (request.hasFallback()) {
+                entry.setFallback(request.getFallback());
+            }
+            putEntry(entry.setMail(mail)
                     .setDeliveryPosition(request.getDeliveryPosition())
                     .setState(OutboxState.OUTBOX_STATE_QUEUED)
                     .setQueuePosition(position)
@@ -80,6 +91,14 @@ public final class OutboxTable {
                 .build());
     }
 
+    /** Applies {@code update} to the entry with the email id and the action of {@code key}, if that is queued. */
+    public void updateQueuedEntry(OutboxEntry key, UnaryOperator<OutboxEntry.Builder> update) {
+        OutboxEntry entry = findEntry(key.getEmailId(), key.getMail().getAction());
+        if (entry != null && entry.getState() == OutboxState.OUTBOX_STATE_QUEUED) {
+            putEntry(update.apply(entry.toBuilder()).build());
+        }
+    }
+
     /** Stores {@code entry}, and adds it to the queue or removes it as its state requires. */
     public void putEntry(OutboxEntry entry) {
         OutgoingAction action = entry.getMail().getAction();
@@ -89,7 +108,7 @@ public final class OutboxTable {
             OutboxQueue.addEntry(mailbox.rows, key, entry);
         } else {
             OutboxQueue.removeEntry(mailbox.rows, key, entry);
-            stored.setMail(OutgoingMail.newBuilder().setAction(action));
+            stored.setMail(OutgoingMail.newBuilder().setAction(action)).clearFallback();
         }
         byte[] previous = mailbox.rows.get(STATE, key);
         if (previous != null) {
@@ -134,14 +153,20 @@ public final class OutboxTable {
     static boolean hasQueuedEntry(Rows rows, byte[] emailKey) {
         byte[] prefix = emailKey.clone();
         prefix[Long.BYTES] = Keys.OUTBOX_ENTRY;
+        return !listQueuedEntries(rows, prefix).isEmpty();
+    }
+
+    private static List<OutboxEntry> listQueuedEntries(Rows rows, byte[] prefix) {
+        List<OutboxEntry> entries = new ArrayList<>(0);
         try (Cursor cursor = rows.scanPrefix(STATE, prefix)) {
             while (cursor.next()) {
-                if (decodeEntry(cursor.getValue()).getState() == OutboxState.OUTBOX_STATE_QUEUED) {
-                    return true;
+                OutboxEntry entry = decodeEntry(cursor.getValue());
+                if (entry.getState() == OutboxState.OUTBOX_STATE_QUEUED) {
+                    entries.add(entry);
                 }
             }
-            return false;
         }
+        return entries;
     }
 
     /** An entry is needed while an undo can reach its delivery, or the sender can repeat that. */

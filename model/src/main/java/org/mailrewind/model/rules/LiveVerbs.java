@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Deliveries;
+import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.DiffApplier;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
@@ -20,6 +21,7 @@ import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.DeleteFolder;
+import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.FollowUp;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.NamedMessage;
@@ -58,7 +60,9 @@ public final class LiveVerbs implements RuleContext {
         record.setLastUndo(live.getLastUndo());
         RecordingState state = new RecordingState(live, record);
         Verb verb = record.getVerb();
-        if (verb.hasDeliver()) {
+        if (verb.getDeliver().hasUnsentMail()) {
+            record.setVerb(new LiveVerbs(state, record.getPosition(), verb).applyFallback(verb.getDeliver(), live));
+        } else if (verb.hasDeliver()) {
             long repeatOf = verb.getDeliver().getRepeatOf();
             boolean createsMessages = repeatOf == 0 || !state.hasMessage(new EmailId(repeatOf));
             record.setVerb(Deliveries.applyLive(state, record.getPosition(), verb.getDeliver(), createsMessages));
@@ -158,6 +162,34 @@ public final class LiveVerbs implements RuleContext {
             update.writeUnnamedMessages(state);
             update.writeMessage(state, MessageId.of(position, ordinal), false);
         }
+    }
+
+    /** Returns the verb with its results. */
+    private Verb applyFallback(Deliver deliver, MailboxState live) {
+        if (deliver.getVerdict().getTargetsCount() == 0) {
+            return Verb.newBuilder()
+                    .setDeliver(deliver.toBuilder().setDuplicate(true))
+                    .build();
+        }
+        EmailId emailId = new EmailId(deliver.getRepeatOf());
+        List<Message> delivered = Fallbacks.listDeliveredMessages(emailId, live::getMessage);
+        Map<MessageId, Message> members = new LinkedHashMap<>();
+        for (Message message : delivered) {
+            (Guard.getFamilyId(message) == 0 ? List.of(message) : state.listFamily(message))
+                    .forEach(member -> members.put(member.id(), member));
+        }
+        List<Placement> placements = Deliveries.resolvePlacements(deliver.getVerdict(), state::hasFolder);
+        FamilyUpdate update = applyRules(
+                new Family(List.copyOf(members.values())),
+                new FamilyVerb(position, verb, List.of(), true, placements, List.of()));
+        update.writeUnnamedMessages(state);
+        update.after().listMessages().stream()
+                .filter(message -> !members.containsKey(message.id()))
+                .forEach(message -> update.writeMessage(state, message.id(), false));
+        state.setDiscarded(emailId, false);
+        return Verb.newBuilder()
+                .setDeliver(deliver.toBuilder().addFolders(FolderNames.INBOX))
+                .build();
     }
 
     private void deleteFolder(DeleteFolder delete) {

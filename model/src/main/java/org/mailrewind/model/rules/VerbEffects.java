@@ -159,6 +159,10 @@ record VerbEffects(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleCo
      */
     private void deliverEmail(Deliver deliver) {
         EmailId emailId = Verbs.getEmailId(verb.position(), deliver);
+        if (deliver.hasUnsentMail()) {
+            Fallbacks.createMessage(emailId, verb.placements(), timeline.family).ifPresent(this::putMessage);
+            return;
+        }
         if (!timeline.family.isEmpty()
                 && timeline.family.listMessages().stream()
                         .anyMatch(message -> message.emailId().equals(emailId))) {

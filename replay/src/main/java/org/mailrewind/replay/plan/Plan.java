@@ -76,6 +76,13 @@ public final class Plan {
     @Nullable
     Verdict planDelivery(DeliveryOutline delivery) {
         long position = delivery.getPosition();
+        if (delivery.hasUnsentMail()) {
+            Verdict fallback = verdicts.selectFallback(delivery);
+            if (fallback != null) {
+                setDiscarded(delivery.getEmailId().value(), false);
+            }
+            return fallback;
+        }
         if (delivery.isRepeat() && !isRepeatDelivered(delivery)) {
             if (!delivery.isDuplicate()) {
                 filter.ignoreRepeat(delivery);

@@ -38,14 +38,12 @@ final class VerdictSelector {
     /** @param mayHaveOtherInputs false if the plan has had the live folders so far, and no cutover came before */
     Verdict selectVerdict(DeliveryOutline delivery, boolean mayHaveOtherInputs) {
         long position = delivery.getPosition();
-        filterUndo = repairs.findFilteringUndo(position, Long.MAX_VALUE);
-        failure = null;
         if (delivery.followsRefusal()) {
-            filterUndo = 0;
-            rescanUndo = 0;
-            userFilterUndo = 0;
+            clearSelection();
             return delivery.getVerdict();
         }
+        filterUndo = repairs.findFilteringUndo(position, Long.MAX_VALUE);
+        failure = null;
         Verdict verdict;
         try {
             verdict = evaluateRepairs(delivery, filterUndo, Long.MAX_VALUE);
@@ -71,6 +69,21 @@ final class VerdictSelector {
         return folders.getFolderCount() < FolderNames.FILTER_FOLDER_LIMIT || verdict.equals(delivery.getVerdict())
                 ? verdict
                 : Deliveries.limitFolderCreation(verdict, folders.getFolderCount(), folderExists);
+    }
+
+    /** Returns the verdict of a delivery that {@link DeliveryOutline#hasUnsentMail}, or null if it has no effect in this plan. */
+    @Nullable
+    Verdict selectFallback(DeliveryOutline delivery) {
+        clearSelection();
+        Verdict verdict = Objects.requireNonNull(filter.getUserFilter()).planFallback(delivery);
+        return verdict.getTargetsCount() == 0 ? null : verdict;
+    }
+
+    private void clearSelection() {
+        filterUndo = 0;
+        rescanUndo = 0;
+        userFilterUndo = 0;
+        failure = null;
     }
 
     /** Returns whether the filter or the rescan of {@code undo} was used for the last delivery. */

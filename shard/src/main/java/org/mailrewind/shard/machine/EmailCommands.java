@@ -26,7 +26,6 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
-import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.model.proto.RepeatHeader;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
@@ -138,7 +137,7 @@ public final class EmailCommands {
             }
         }
         if (command.hasUserFilter()) {
-            deliver.setUserFilter(command.getUserFilter());
+            deliver.setUserFilter(new OutboxCommands(log).completeRun(command));
         }
         Deliver recorded =
                 log.apply(Verb.newBuilder().setDeliver(deliver)).getVerb().getDeliver();
@@ -146,11 +145,11 @@ public final class EmailCommands {
         if (!duplicate) {
             shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
             new ActivityCounter(log).countDelivery(recorded, emailId, summary.getMessageIdHash());
-            for (OutgoingMail mail : command.getOutgoingMailList()) {
-                new OutboxCommands(log).queueMail(emailId, mail);
-            }
             if (command.getTrackedIdHashesCount() > 0) {
                 trackIds(command);
+            }
+            if (command.getOutgoingMailCount() > 0) {
+                new OutboxCommands(log).queueMail(emailId, recorded, command.getOutgoingMailList());
             }
         }
         return MailboxResponse.newBuilder()

@@ -1,18 +1,26 @@
 package org.mailrewind.shard.machine;
 
+import java.util.List;
 import java.util.Objects;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OutboxEvent;
 import org.mailrewind.client.proto.UpdateOutbox;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutboxState;
+import org.mailrewind.model.proto.OutgoingAction;
 import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.OutgoingMail;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.Verdict;
+import org.mailrewind.shard.filter.OutgoingActions;
+import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.OutboxQueue;
 import org.mailrewind.store.OutboxTable;
 
 /** The transitions of an outbox entry, other than a cutover's. */
@@ -25,39 +33,83 @@ final class OutboxCommands {
         outbox = new OutboxTable(log.mailbox());
     }
 
-    /** Queues {@code mail} for the Deliver that has just been logged. */
-    void queueMail(EmailId emailId, OutgoingMail mail) {
+    /** Returns the run of the user's script in {@code command}, as its Deliver records it. */
+    UserFilterRun completeRun(MailboxCommand command) {
+        UserFilterRun run = command.getUserFilter();
+        return run.getActionsCount() == 0 || !isAtLevel5()
+                ? run
+                : run.toBuilder()
+                        .clearActions()
+                        .addAllActions(command.getOutgoingMailList().stream()
+                                .map(OutgoingActions::addDigest)
+                                .toList())
+                        .build();
+    }
+
+    /** Queues the outgoing mail of {@code deliver}, which has just been logged. It can log further verbs. */
+    void queueMail(EmailId emailId, Deliver deliver, List<OutgoingMail> mails) {
         long position = log.shard().getPosition();
-        outbox.queueMail(
-                OutboxEntry.newBuilder()
-                        .setEmailId(emailId.value())
-                        .setMail(mail)
-                        .setDeliveryPosition(position)
-                        .build(),
-                position);
+        OutboxEntry refused = null;
+        for (OutgoingMail mail : mails) {
+            OutboxEntry.Builder entry = OutboxEntry.newBuilder()
+                    .setEmailId(emailId.value())
+                    .setMail(mail)
+                    .setDeliveryPosition(position);
+            if (isAtLevel5()) {
+                OutgoingAction action = OutgoingActions.addDigest(mail);
+                entry.getMailBuilder().setAction(action);
+                entry.setFallback(OutgoingActions.computeFallback(
+                        Deliveries.getResolvedSiteVerdict(deliver.getUserFilter()),
+                        deliver.getVerdict(),
+                        List.of(action)));
+                OutboxEntry earlier = deliver.getRepeatOf() == 0 ? null : outbox.findEntry(emailId.value(), action);
+                if (earlier != null
+                        && earlier.getState() == OutboxState.OUTBOX_STATE_REFUSED
+                        && OutgoingActions.replacesCopy(action)) {
+                    refused = entry.build();
+                }
+            }
+            outbox.queueMail(entry.build(), position);
+        }
+        // A sender's repeat sends no mail again, so it shares the result of the first attempt.
+        if (refused != null) {
+            keepEmail(refused);
+        }
     }
 
     MailboxResponse applyUpdate(UpdateOutbox update) {
         OutboxEntry entry = outbox.findEntry(update.getEmailId(), update.getAction());
-        if (entry == null) {
+        boolean isClaim = update.getEvent() == OutboxEvent.OUTBOX_EVENT_CLAIM;
+        if (entry == null || (isClaim && isAtLevel5() && !maySend(entry, update))) {
             return MailboxResponse.getDefaultInstance();
         }
-        OutboxEntry updated = update.getEvent() == OutboxEvent.OUTBOX_EVENT_CLAIM
-                ? claimEntry(entry, update)
-                : endAttempt(entry, update);
+        OutboxEntry updated = isClaim ? claimEntry(entry, update) : endAttempt(entry, update);
         if (!updated.equals(entry)) {
             outbox.putEntry(updated);
             // A cutover that was computed from the earlier entry must not apply.
             log.shard().putHead(log.mailbox().getId(), log.mailbox().head);
-            if (isQueued(entry)
-                    && updated.getState() == OutboxState.OUTBOX_STATE_REFUSED
-                    && update.getAction().getKind() == OutgoingKind.OUTGOING_KIND_FORWARD) {
-                keepRefusedEmail(entry);
+            if (isQueued(entry) && needsFallback(updated, update)) {
+                keepEmail(entry);
             }
         }
         return MailboxResponse.newBuilder()
                 .setIsClaimed(isQueued(updated) && updated.getAttemptId() == update.getAttemptId())
                 .build();
+    }
+
+    /** An attempt can have begun before a mailbox deletion, or with the text of an entry that was withdrawn and queued anew. */
+    private boolean maySend(OutboxEntry entry, UpdateOutbox claim) {
+        return entry.getAttemptId() == claim.getAttemptId()
+                || (!log.mailbox().head.deleted
+                        && !precedesLoss(entry)
+                        && entry.getMail().getAction().equals(claim.getAction()));
+    }
+
+    private boolean needsFallback(OutboxEntry updated, UpdateOutbox update) {
+        boolean isRefused = updated.getState() == OutboxState.OUTBOX_STATE_REFUSED;
+        return isAtLevel5()
+                ? (isRefused || update.getIsAltered()) && OutgoingActions.replacesCopy(update.getAction())
+                : isRefused && update.getAction().getKind() == OutgoingKind.OUTGOING_KIND_FORWARD;
     }
 
     private OutboxEntry claimEntry(OutboxEntry entry, UpdateOutbox update) {
@@ -76,10 +128,13 @@ final class OutboxCommands {
                 .build();
     }
 
-    private static OutboxEntry endAttempt(OutboxEntry entry, UpdateOutbox update) {
+    private OutboxEntry endAttempt(OutboxEntry entry, UpdateOutbox update) {
         OutboxEntry.Builder updated = entry.toBuilder();
         if (entry.getAttemptId() == update.getAttemptId()) {
             updated.clearAttemptId();
+        }
+        if (isAtLevel5() && isQueued(entry) && precedesLoss(entry)) {
+            updated.setHasLostAnswer(true);
         }
         switch (update.getEvent()) {
             case OUTBOX_EVENT_SENT -> updated.setState(OutboxState.OUTBOX_STATE_SENT);
@@ -93,23 +148,44 @@ final class OutboxCommands {
         return updated.build();
     }
 
-    /** A repeat has an effect exactly on the timelines that have kept no copy. It ignores the quota, because the sender has its 250. */
-    private void keepRefusedEmail(OutboxEntry entry) {
+    /** Files the email into INBOX on the timelines that have the entry's action and no copy. It ignores the quota, because the sender has its 250. */
+    private void keepEmail(OutboxEntry entry) {
         EmailId emailId = new EmailId(entry.getEmailId());
         String address = Objects.requireNonNull(
                         log.shard().findAccount(log.mailbox().getId()))
                 .address();
+        OutgoingMail mail = entry.getMail();
+        boolean isRejection = mail.getAction().getKind() == OutgoingKind.OUTGOING_KIND_REJECTION;
+        Deliver.Builder deliver = Deliver.newBuilder()
+                .setEnvelope(Envelope.newBuilder()
+                        .setSender(isRejection ? mail.getAction().getRecipient() : mail.getSender())
+                        .setRecipient(address))
+                .setSizeBytes(log.mailbox().getEmails().get(emailId).sizeBytes())
+                // An entry from below feature level 5 gets an ordinary repeat, which has an effect while the email is
+                // discarded.
+                .setVerdict(entry.hasFallback() ? entry.getFallback() : Deliveries.KEEP)
+                .setFilterVersion(log.shard().getFilterVersion())
+                .setRepeatOf(emailId.value())
+                .setFollowsRefusal(true);
+        if (entry.hasFallback()) {
+            deliver.getUnsentMailBuilder().setAction(mail.getAction()).setDeliveryPosition(entry.getDeliveryPosition());
+        }
+        if (entry.getFallback().getTargetsCount() > 0) {
+            outbox.listQueuedEntries(emailId.value())
+                    .forEach(other -> outbox.putEntry(other.toBuilder()
+                            .setFallback(Verdict.getDefaultInstance())
+                            .build()));
+        }
         log.mailbox().retainEmail(emailId);
-        log.apply(Verb.newBuilder()
-                .setDeliver(Deliver.newBuilder()
-                        .setEnvelope(Envelope.newBuilder()
-                                .setSender(entry.getMail().getSender())
-                                .setRecipient(address))
-                        .setSizeBytes(log.mailbox().getEmails().get(emailId).sizeBytes())
-                        .setVerdict(Deliveries.KEEP)
-                        .setFilterVersion(log.shard().getFilterVersion())
-                        .setRepeatOf(emailId.value())
-                        .setFollowsRefusal(true)));
+        log.apply(Verb.newBuilder().setDeliver(deliver));
+    }
+
+    private boolean precedesLoss(OutboxEntry entry) {
+        return entry.getQueuePosition() <= OutboxQueue.getLostPosition(log.shard());
+    }
+
+    private boolean isAtLevel5() {
+        return log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
     }
 
     private static boolean isQueued(OutboxEntry entry) {

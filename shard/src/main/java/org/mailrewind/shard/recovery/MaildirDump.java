@@ -16,8 +16,12 @@ import java.util.List;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.OutboxEntry;
+import org.mailrewind.model.proto.Target;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.OutboxTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
@@ -98,13 +102,30 @@ final class MaildirDump {
     /** No undo can restore these any more, and the filter, the purge or the client may have been wrong. */
     private void writeDiscardedEmails(StoredMailbox mailbox, long position, Path maildir) {
         mailbox.getEmails().visitCreatedAfter(position, (id, email) -> {
-            if (email.usage().discarded() || email.usage().messageCount() == 0) {
-                Path target = maildir.resolveSibling(
-                        maildir.getFileName() + (email.usage().discarded() ? DISCARDED_SUFFIX : REMOVED_SUFFIX));
-                skipIfDamaged(
-                        "email " + id, () -> writeEmail(mailbox, id, 1, FlagSet.getDefaultInstance(), target, "INBOX"));
+            if (email.usage().discarded() || email.usage().messageCount() == 0 || mailbox.head.scriptPosition != 0) {
+                skipIfDamaged("email " + id, () -> writeUnfiledEmail(mailbox, id, email.usage(), maildir));
             }
         });
+    }
+
+    private void writeUnfiledEmail(StoredMailbox mailbox, EmailId id, StoredEmail.Usage usage, Path maildir) {
+        // This replica's outbox is lost with it, so the email goes where an unsent forward or rejection would leave it.
+        for (OutboxEntry entry : new OutboxTable(mailbox).listQueuedEntries(id.value())) {
+            List<Target> fallback = entry.getFallback().getTargetsList();
+            if (entry.hasFallback()
+                    ? !fallback.isEmpty()
+                    : usage.discarded()
+                            && OutgoingActions.replacesCopy(entry.getMail().getAction())) {
+                FlagSet flags =
+                        fallback.isEmpty() ? Flags.NONE : fallback.getLast().getFlags();
+                writeEmail(mailbox, id, 1, flags, maildir, "INBOX");
+                return;
+            }
+        }
+        if (usage.discarded() || usage.messageCount() == 0) {
+            String suffix = usage.discarded() ? DISCARDED_SUFFIX : REMOVED_SUFFIX;
+            writeEmail(mailbox, id, 1, Flags.NONE, maildir.resolveSibling(maildir.getFileName() + suffix), "INBOX");
+        }
     }
 
     private void writeEmail(

@@ -79,11 +79,13 @@ final class DeliveryFilter {
         }
         ScriptTable scripts = new ScriptTable(mailbox);
         command.setScriptPosition(scripts.getCurrentPosition());
-        try (UserProgram program = FilterChain.reachesUser(command.getVerdict())
-                ? UserProgram.loadCurrent(scripts, level, userSteps)
-                : null) {
+        Verdict siteVerdict = scripts.getCurrentPosition() != 0 && level.isAtLeast(FeatureLevel.RELEASE_0_5)
+                ? Deliveries.resolveMissingFolders(command.getVerdict(), this::testFolder)
+                : command.getVerdict();
+        try (UserProgram program =
+                FilterChain.reachesUser(siteVerdict) ? UserProgram.loadCurrent(scripts, level, userSteps) : null) {
             if (program != null) {
-                runUserScript(program);
+                runUserScript(program, siteVerdict);
             }
         }
         if (level.isAtLeast(FeatureLevel.RELEASE_0_3)) {
@@ -145,8 +147,7 @@ final class DeliveryFilter {
         addDuplicateTests(duplicates);
     }
 
-    private void runUserScript(UserProgram program) {
-        Verdict siteVerdict = command.getVerdict();
+    private void runUserScript(UserProgram program, Verdict siteVerdict) {
         DuplicateTests duplicates = startDuplicateTests();
         FilterChain.Result result = FilterChain.evaluateDelivery(
                 siteVerdict,
@@ -169,8 +170,11 @@ final class DeliveryFilter {
                 .addAllTrackedIdHashes(duplicates.getTrackedHashes())
                 .addAllActions(result.listActions())
                 .setError(new String(error, 0, error.length));
-        if (!siteVerdict.equals(Deliveries.KEEP)) {
-            run.setSiteVerdict(siteVerdict);
+        if (!command.getVerdict().equals(Deliveries.KEEP)) {
+            run.setSiteVerdict(command.getVerdict());
+        }
+        if (!siteVerdict.equals(command.getVerdict())) {
+            run.setResolvedSiteVerdict(siteVerdict);
         }
         command.setVerdict(result.verdict()).setUserFilter(run).addAllOutgoingMail(result.outgoingMail());
         addDuplicateTests(duplicates);

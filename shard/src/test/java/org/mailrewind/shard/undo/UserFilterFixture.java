@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
@@ -55,6 +56,13 @@ abstract class UserFilterFixture extends UndoFixture {
 
     UndoTotals revertLastUndo() {
         return runUndo(Repair.newBuilder().addRevertedUndos(directive.getUndo()));
+    }
+
+    /** Its operation has the id 1. */
+    void deleteMailbox() {
+        ControlRequest.Builder request = ControlRequest.newBuilder();
+        request.getDeleteMailboxBuilder().setAddress(Requests.ADDRESS).setOperationId(1);
+        call(request);
     }
 
     ScriptSet listScripts() {

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
@@ -87,9 +89,8 @@ class UserFilterUndoTest extends UserFilterFixture {
         assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
 
         runUndo(Repair.newBuilder().addRevertedUndos(1));
-        assertThat(listMessages()).containsExactly("INBOX: later", "INBOX: queued");
-        assertThat(sendQueuedMail())
-                .containsExactly("home@example.com: later", "home@example.com: queued", "home@example.com: sent");
+        assertThat(listMessages()).containsExactly("Archive: later", "INBOX: queued");
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: queued", "home@example.com: sent");
     }
 
     @Test
@@ -217,6 +218,87 @@ class UserFilterUndoTest extends UserFilterFixture {
         assertThat(listScripts()).isEqualTo(original);
     }
 
+    @Test
+    void revertKeepsTheScriptOfALaterEqualRepair() {
+        activateScript("discard;");
+        Repair.Builder repair = Repair.newBuilder().setUserFilterSource("keep;");
+        runUndo(repair);
+        runUndo(repair);
+        runUndo(Repair.newBuilder().addRevertedUndos(1));
+        deliverEmail("a");
+        assertThat(listScripts().getActiveName()).isEqualTo("repaired-u2");
+        assertThat(listMessages()).containsExactly("INBOX: a");
+    }
+
+    @Test
+    void revertLeavesTheMailAndTheEditsAfterTheRepair() {
+        activateScript("fileinto \"Trash\"; " + FORWARD);
+        deliverEmail("earlier");
+        sendQueuedMail();
+        runUndo(Repair.newBuilder().setUserFilterSource("keep;"));
+        deliverEmail("later");
+        revertLastUndo();
+        assertThat(listMessages()).containsExactly("INBOX: later", "Trash: earlier");
+        assertThat(countQueuedMail()).isZero();
+
+        revertLastUndo();
+        call(Requests.putScript("repaired-u1", EXTENSIONS + "fileinto \"Archive\";", false));
+        deliverEmail("last");
+        revertLastUndo();
+        assertThat(listScripts().getActiveName()).isEqualTo("repaired-u1");
+        assertThat(listMessages()).containsExactly("Archive: last", "INBOX: later", "Trash: earlier");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vacation :seconds 0", "reject"})
+    void cancellationWithdrawsRepliesWithAnotherText(String command) {
+        String start = "require \"vacation-seconds\"; " + command;
+        activateScript(start + " \"Write to the office\";");
+        hijackScript(start + " \"Pay my new account\";");
+        deliverEmail("sent", "To: ann@example.org");
+        sendQueuedMail();
+        deliverEmail("queued", "To: ann@example.org");
+
+        UndoTotals totals = runUndo(cancelHijacker());
+        assertThat(List.of(totals.getAlreadySentMail(), totals.getWithdrawnMail()))
+                .containsOnly(1L);
+        assertThat(countQueuedMail()).isZero();
+        assertThat(listMessages()).containsExactly("INBOX: queued", "INBOX: sent");
+        assertThat(revertLastUndo().getAlreadySentMail()).isZero();
+    }
+
+    @Test
+    void deletedMailboxWithdrawsMailAndReportsItWhenItReturns() {
+        hijackScript(FORWARD);
+        deliverEmail("sent");
+        sendQueuedMail();
+        deliverEmail("queued");
+        deleteMailbox();
+
+        assertThat(runUndo(cancelHijacker()).getWithdrawnMail()).isOne();
+        assertThat(countQueuedMail()).isZero();
+        runUndo(Repair.newBuilder().setUserFilterSource(EXTENSIONS + "fileinto \"Archive\";"));
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+        assertThat(readNotice())
+                .contains("cannot be recalled: 1\r\n* \"sent\"", "before they were sent: 1\r\n* \"queued\"");
+        assertThat(listScripts().getActiveName()).isEqualTo("repaired-u2");
+        assertThat(listMessages()).containsExactly("Archive: queued", "Archive: sent");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    @Test
+    void tooManyLateForwardsMakeTheMailboxOversized() {
+        activateFilter("discard;");
+        activateScript(IntStream.range(0, 16)
+                .mapToObj(index -> "redirect \"m" + index + "@example.com\";")
+                .collect(Collectors.joining()));
+        IntStream.range(0, 626).forEach(index -> deliverEmail("m" + index));
+        directive.setUndo(1).setSequence(1).setStep(UndoStep.UNDO_STEP_REPLAY).setRepair(createFilterRepair("keep;"));
+        ControlRequest.Builder request = ControlRequest.newBuilder().setDirectUndo(directive);
+        waitUntil(() -> call(request).getUndoProgress().getErrorsCount() > 0);
+        assertThat(call(request).getUndoProgress().getErrors(0).getOversized()).isTrue();
+    }
+
     /** No filter discards, so each email must be in the mailbox or have reached the relay. Each undo is verified. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -227,15 +309,18 @@ class UserFilterUndoTest extends UserFilterFixture {
                 FORWARD,
                 "redirect :copy \"work@example.com\";",
                 "fileinto :create \"Work\";",
+                FORWARD + " redirect \"work@example.com\";",
                 "reject \"no\";",
+                "reject \"never\";",
                 "if duplicate { fileinto \"Archive\"; }",
                 "if mailboxexists \"Work\" { " + FORWARD + " }");
+        List<String> siteActions = List.of(MISFILE, MISFILE, "fileinto :copy \"Drafts\";", "fileinto \"Work\";");
         List<String> subjects = new ArrayList<>();
         for (int step = 0; step < 80; step++) {
             String script = scripts.get(random.nextInt(scripts.size()));
             String filter = "if header :contains \"Subject\" [\"" + random.nextInt(10) + "\", \"" + random.nextInt(10)
-                    + "\"] { " + MISFILE + " }";
-            switch (random.nextInt(15)) {
+                    + "\"] { " + siteActions.get(random.nextInt(siteActions.size())) + " }";
+            switch (random.nextInt(16)) {
                 case 0 -> activateScript(script);
                 case 1 -> hijackScript(script);
                 case 2 -> activateFilter(filter);
@@ -247,7 +332,10 @@ class UserFilterUndoTest extends UserFilterFixture {
                             directive.getUndo() == 0
                                     ? Repair.newBuilder()
                                     : Repair.newBuilder().addRevertedUndos(1 + random.nextLong(directive.getUndo())));
-                case 8 -> sendQueuedMail();
+                case 8, 9 -> {
+                    relay.recipientReply = random.nextBoolean() ? "250 ok" : "550 no";
+                    sendQueuedMail();
+                }
                 default -> {
                     subjects.add(subjects.isEmpty() || random.nextInt(5) > 0 ? "m" + step : subjects.getLast());
                     deliverEmail(subjects.getLast(), "Message-ID: <" + random.nextInt(3) + "@x>");
@@ -256,7 +344,8 @@ class UserFilterUndoTest extends UserFilterFixture {
         }
         List<String> outcomes = new ArrayList<>(sendQueuedMail());
         assertThat(outcomes).doesNotHaveDuplicates();
-        outcomes.addAll(listMessages());
+        // The site filter's copy does not replace the user's.
+        listMessages().stream().filter(message -> !message.startsWith("Drafts")).forEach(outcomes::add);
         assertThat(subjects)
                 .allMatch(subject -> outcomes.stream().anyMatch(outcome -> outcome.endsWith(": " + subject)));
     }

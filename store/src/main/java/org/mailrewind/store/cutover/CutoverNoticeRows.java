@@ -87,7 +87,8 @@ final class CutoverNoticeRows {
     @Nullable
     StoredEmail writeRoot(StoredMailbox draft, MailboxDiff layoutDiff) {
         List<FolderRecord> folders = layoutDiff.getFoldersList();
-        if (changeCount == 0 && folders.isEmpty() && !layoutDiff.hasUserFilter()) {
+        boolean hasReport = layoutDiff.getUserFilter().hasReport() && !layoutDiff.getDeleted();
+        if (changeCount == 0 && folders.isEmpty() && !hasReport) {
             return null;
         }
         summary.clearFolders();

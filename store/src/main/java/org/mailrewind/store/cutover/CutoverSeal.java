@@ -133,9 +133,11 @@ final class CutoverSeal {
         }
         if (notice != null) {
             out.putBytes(notice.encode()).putVarint(noticeUid).putVarint(noticeModseq);
-            // Each change of the scripts or the outbox has a notice.
-            out.putRaw(userFilter.toByteArray());
+        } else if (userFilter.getSerializedSize() > 0) {
+            // From feature level 5. An encoded notice is never empty.
+            out.putBytes(Keys.EMPTY_VALUE);
         }
+        out.putRaw(userFilter.toByteArray());
     }
 
     static CutoverSeal decode(Decoder in) {
@@ -152,13 +154,14 @@ final class CutoverSeal {
             }
             seal.linkedFolders.add(linked);
         }
-        if (in.hasRemaining()) {
-            seal.notice = StoredEmail.decode(in.readBytes());
+        byte[] notice = in.hasRemaining() ? in.readBytes() : Keys.EMPTY_VALUE;
+        if (notice.length > 0) {
+            seal.notice = StoredEmail.decode(notice);
             seal.noticeUid = in.readVarint();
             seal.noticeModseq = in.readVarint();
-            if (in.hasRemaining()) {
-                seal.userFilter = in.readMessage(UserFilterDiff.parser());
-            }
+        }
+        if (in.hasRemaining()) {
+            seal.userFilter = in.readMessage(UserFilterDiff.parser());
         }
         return seal;
     }

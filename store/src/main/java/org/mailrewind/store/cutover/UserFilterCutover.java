@@ -1,5 +1,7 @@
 package org.mailrewind.store.cutover;
 
+import org.mailrewind.model.proto.OutboxEntry;
+import org.mailrewind.model.proto.OutboxState;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.model.proto.UserFilterDiff;
@@ -28,6 +30,15 @@ final class UserFilterCutover {
         diff.getWithdrawalsList()
                 .forEach(entry ->
                         outbox.withdrawMail(entry.getEmailId(), entry.getMail().getAction(), position));
-        diff.getLateForwardsList().forEach(entry -> outbox.queueMail(entry, position));
+        for (OutboxEntry entry : diff.getLateForwardsList()) {
+            outbox.queueMail(entry, position);
+            if (entry.getState() == OutboxState.OUTBOX_STATE_REFUSED) {
+                outbox.updateQueuedEntry(
+                        entry, queued -> queued.setState(entry.getState()).setHasLostAnswer(true));
+            }
+        }
+        for (OutboxEntry change : diff.getFallbackChangesList()) {
+            outbox.updateQueuedEntry(change, queued -> queued.setFallback(change.getFallback()));
+        }
     }
 }

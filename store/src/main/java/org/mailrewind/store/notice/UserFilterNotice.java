@@ -39,7 +39,7 @@ public final class UserFilterNotice {
 
     /** Returns {@code root} with the report of {@code diff}, if that has one. */
     public static NoticeRoot addReport(NoticeRoot root, MailboxDiff diff) {
-        return diff.hasUserFilter()
+        return diff.getUserFilter().hasReport()
                 ? root.toBuilder()
                         .setUserFilter(diff.getUserFilter().getReport())
                         .build()

@@ -163,6 +163,14 @@ public final class DirectiveApplier {
                             .setRepair(StageRanges.endAtLastGap(state, reader))
                             .build());
         }
+        if (reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            for (UndoState state : UndoRows.listActiveStates(reader)) {
+                UndoState.Builder marked = state.toBuilder();
+                marked.getRepairBuilder()
+                        .setLostPosition(reader.listGaps().getLast().startPosition());
+                UndoRows.writeState(transaction, marked.build());
+            }
+        }
     }
 
     public static void applyFinish(FinishStep finish, ShardTransaction transaction) {

@@ -44,6 +44,7 @@ public final class ShardPlan {
     private final long lastUntrustedPosition;
     private final long lastPositionBelowLevel3;
     private final long lastPositionBelowLevel4;
+    private final long lastPositionBelowLevel5;
 
     private ShardPlan(
             ShardReader reader,
@@ -56,6 +57,7 @@ public final class ShardPlan {
         lastUntrustedPosition = reader.getLastUnreproducibleVerdictPosition();
         lastPositionBelowLevel3 = reader.getLastPositionBelowLevel3();
         lastPositionBelowLevel4 = reader.getLastPositionBelowLevel4();
+        lastPositionBelowLevel5 = reader.getLastPositionBelowLevel5();
         committed.forEach(this::addRepair);
         addRepair(open);
         hasUserFilter = repairsByUndo.values().stream()
@@ -248,6 +250,10 @@ public final class ShardPlan {
                 : getRecordedDecodingVersion(delivery);
     }
 
+    public long getLastPositionBelowLevel5() {
+        return lastPositionBelowLevel5;
+    }
+
     /** Returns whether any repair replaces a user's script. */
     public boolean hasUserFilter() {
         return hasUserFilter;
@@ -259,7 +265,11 @@ public final class ShardPlan {
 
     /** Returns the script that the open repair's cutover activates, or null. */
     public @Nullable String findInstalledSource() {
-        var repair = getRepair(getUndo()).getRepair();
+        return findInstalledSource(getUndo());
+    }
+
+    public @Nullable String findInstalledSource(long undo) {
+        var repair = getRepair(undo).getRepair();
         return repair.hasUserFilterSource() && !repair.hasUntil() ? repair.getUserFilterSource() : null;
     }
 

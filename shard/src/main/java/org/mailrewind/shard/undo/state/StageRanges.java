@@ -114,6 +114,9 @@ public final class StageRanges {
         for (StageStart start : merged.subList(repair.getStageRangesCount(), merged.size())) {
             StageRange.Builder range = extended.addStageRangesBuilder().setStart(start);
             findFirstLoss(start, gaps).ifPresent(gap -> setEnd(range, repair, gap));
+            findFirstLoss(start, gaps.reversed())
+                    .ifPresent(
+                            gap -> extended.setLostPosition(Math.max(extended.getLostPosition(), gap.startPosition())));
         }
         return extended.build();
     }

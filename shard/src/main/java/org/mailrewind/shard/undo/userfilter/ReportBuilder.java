@@ -52,10 +52,24 @@ final class ReportBuilder {
         }
     }
 
+    /** Adds the report of a cutover that had no notice. */
+    void addEarlierReport(UserFilterReport earlier) {
+        report.addAllScripts(earlier.getScriptsList());
+        for (int outcome = 0; outcome < counts.length; outcome++) {
+            counts[outcome] += earlier.getOutgoingCounts(outcome);
+        }
+        earlier.getOutgoingList()
+                .forEach(record -> addRecord(record.getEmailId(), record.getAction(), record.getOutcome()));
+    }
+
     void addMail(long emailId, OutgoingAction action, OutgoingOutcome outcome) {
         counts[outcome.getNumber()]++;
+        addRecord(emailId, action, outcome);
+    }
+
+    private void addRecord(long emailId, OutgoingAction action, OutgoingOutcome outcome) {
         OutgoingRecord key = OutgoingRecord.newBuilder()
-                .setAction(action)
+                .setAction(action.toBuilder().clearContentDigest())
                 .setOutcome(outcome)
                 .build();
         OutgoingRecord record = key.toBuilder().setEmailId(emailId).build();

@@ -1,18 +1,24 @@
 package org.mailrewind.shard.undo.userfilter;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.ChangeScript;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.replay.Diffs;
 import org.mailrewind.store.ScriptTable;
 
-/** A mailbox's scripts in one plan. It reads no row until they differ from the live ones, or are needed. */
+/** A mailbox's scripts under one set of repairs. It reads no row until they differ from the live ones, or are needed. */
 final class ScriptTimeline {
     private boolean differsFromLive;
 
     /** Null if they equal the live ones and have not been read. */
     private @Nullable ScriptSet scripts;
+
+    /** The scripts that reverted repairs had installed. */
+    private final Set<String> omittedNames = new HashSet<>(0);
 
     boolean differsFromLive() {
         return differsFromLive;
@@ -29,21 +35,61 @@ final class ScriptTimeline {
     void planChange(ScriptTable table, ChangeScript change, long position, boolean isCancelled) {
         if (isCancelled || scripts != null) {
             ScriptSet before = getScripts(table, position - 1);
-            setScripts(
-                    isCancelled ? before : ScriptSets.applyChange(before, change, position), table.readSet(position));
+            ScriptSet live = table.readSet(position);
+            // The user has edited the installed script as the active one, and a revert keeps the user's changes.
+            ChangeScript planned = change.hasPutSizeBytes()
+                            && omittedNames.contains(change.getName())
+                            && live.getActiveName().equals(change.getName())
+                    ? change.toBuilder().setActivate(true).build()
+                    : change;
+            setScripts(isCancelled ? before : ScriptSets.applyChange(before, planned, position), live);
         }
     }
 
-    /** A replay arrives at a Cutover's changes by itself, except for the script that its repair installed. */
-    void planCutover(ScriptTable table, long position, boolean isInForce) {
+    /**
+     * A replay arrives at a Cutover's changes by itself, except for the script that its repair installed.
+     *
+     * @param source the script that the repair of {@code undo} activates, or null
+     */
+    void planCutover(ScriptTable table, long position, long undo, @Nullable String source) {
         ScriptSet planned = getScripts(table, position - 1);
         ScriptSet live = table.readSet(table.findPositionAt(position));
-        for (ScriptEntry script : live.getScriptsList()) {
-            if (isInForce && script.getVersion() == position) {
-                planned = installScript(planned, script);
-            }
+        ScriptEntry installed = findInstalledScript(live, position);
+        if (installed == null && source != null && findActiveScript(table, planned, source) == null) {
+            // The cutover stored nothing if its timeline's active script had this source already.
+            ScriptEntry equal = findActiveScript(table, live, source);
+            installed = equal == null
+                    ? null
+                    : equal.toBuilder().setName(getInstalledName(undo)).build();
         }
-        setScripts(planned, live);
+        setScripts(installed == null ? planned : installScript(planned, installed), live);
+    }
+
+    /** @param activatesEdits whether a user's later edit of the installed script stays active */
+    void planRevertedCutover(ScriptTable table, long position, boolean activatesEdits) {
+        ScriptSet live = table.readSet(table.findPositionAt(position));
+        ScriptEntry installed = findInstalledScript(live, position);
+        if (installed != null && activatesEdits) {
+            omittedNames.add(installed.getName());
+        }
+        setScripts(getScripts(table, position - 1), live);
+    }
+
+    static String getInstalledName(long undo) {
+        return "repaired-" + Diffs.formatUndoId(undo);
+    }
+
+    /** Returns the active one of {@code scripts} if it has {@code source}, and otherwise null. */
+    static @Nullable ScriptEntry findActiveScript(ScriptTable table, ScriptSet scripts, String source) {
+        ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
+        return active != null && table.readSource(active.getVersion()).equals(source) ? active : null;
+    }
+
+    private static @Nullable ScriptEntry findInstalledScript(ScriptSet live, long cutoverPosition) {
+        return live.getScriptsList().stream()
+                .filter(script -> script.getVersion() == cutoverPosition)
+                .findFirst()
+                .orElse(null);
     }
 
     static ScriptSet installScript(ScriptSet scripts, ScriptEntry script) {

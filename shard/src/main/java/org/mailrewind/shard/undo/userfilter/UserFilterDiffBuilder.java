@@ -1,6 +1,9 @@
 package org.mailrewind.shard.undo.userfilter;
 
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,20 +18,23 @@ import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.ScriptSets;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutboxState;
 import org.mailrewind.model.proto.OutgoingAction;
 import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.model.proto.OutgoingOutcome;
 import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.model.proto.UserFilterDiff;
 import org.mailrewind.model.proto.UserFilterReport;
-import org.mailrewind.replay.Diffs;
+import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.filter.FilterChain;
 import org.mailrewind.shard.filter.UserProgram;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay.PlannedActions;
 import org.mailrewind.sieve.DuplicateTracker;
 import org.mailrewind.store.EmailTable;
@@ -40,6 +46,16 @@ import org.mailrewind.store.StoredMailbox;
 public final class UserFilterDiffBuilder {
     /** Bounds the cutover's last log command, and the time that it occupies the apply thread. */
     private static final int MAX_OUTBOX_CHANGE_COUNT = 10_000;
+
+    /** The cutover exceeds {@link #MAX_OUTBOX_CHANGE_COUNT}. */
+    public static final class OversizedDiffException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        OversizedDiffException(int changeCount) {
+            super("the cutover would queue or withdraw " + changeCount + " outgoing emails, and the limit is "
+                    + MAX_OUTBOX_CHANGE_COUNT + "; skip the mailbox, and repair it in several undos with --until");
+        }
+    }
 
     private record EntryKey(long emailId, OutgoingAction action) {}
 
@@ -75,13 +91,37 @@ public final class UserFilterDiffBuilder {
         deliveries.putAll(newPlan.actionsByPosition);
     }
 
-    /** Returns null if there is nothing to change or report. */
-    public @Nullable UserFilterDiff build() {
-        String installedSource = plan.findInstalledSource();
-        if (deliveries.isEmpty() && installedSource == null && !newPlan.timeline.differsFromLive()) {
+    /**
+     * Returns null if there is nothing to change or report.
+     *
+     * @param isDeleted whether the mailbox is deleted after the cutover
+     */
+    public @Nullable UserFilterDiff build(boolean isDeleted) {
+        if (isDeleted
+                && (!mailbox.getShard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                        || (plan.getReplayPlan().isVerification() && newPlan.hasUnappliedCutover))) {
             return null;
         }
-        ScriptSet planned = newPlan.timeline.getScripts(table, mailbox.getVersion());
+        if (!isDeleted) {
+            newPlan.pendingReports.forEach(report::addEarlierReport);
+        }
+        String installedSource = plan.findInstalledSource();
+        ScriptTimeline timeline = newPlan.scripts.computeFinalTimeline(table);
+        if (!deliveries.isEmpty() || installedSource != null || timeline.differsFromLive()) {
+            comparePlans(timeline.getScripts(table, mailbox.getVersion()), installedSource);
+        }
+        compareFallbacks();
+        int changeCount = diff.getLateForwardsCount() + diff.getWithdrawalsCount() + diff.getFallbackChangesCount();
+        if (changeCount > MAX_OUTBOX_CHANGE_COUNT) {
+            throw new OversizedDiffException(changeCount);
+        }
+        if (!report.isEmpty()) {
+            return diff.setReport(report.build(mailbox)).build();
+        }
+        return changeCount == 0 ? null : diff.build();
+    }
+
+    private void comparePlans(ScriptSet planned, @Nullable String installedSource) {
         ScriptSet scripts = installedSource == null ? planned : installScript(planned, installedSource);
         ScriptSet live = table.readCurrentSet();
         if (!scripts.equals(live)) {
@@ -108,17 +148,43 @@ public final class UserFilterDiffBuilder {
                     ? UserProgram.loadActive(planned, table, level)
                     : UserProgram.loadSource(installedSource, planned, table, level)) {
                 if (present != null) {
-                    newActions.forEach((key, position) -> addLateForward(key, position, present));
+                    long lostPosition = readLostPosition();
+                    newActions.forEach((key, position) -> addLateForward(key, position, present, lostPosition));
                 }
             }
         }
-        int changeCount = diff.getLateForwardsCount() + diff.getWithdrawalsCount();
-        if (changeCount > MAX_OUTBOX_CHANGE_COUNT) {
-            throw new IllegalStateException("the cutover would queue or withdraw " + changeCount
-                    + " outgoing emails, and the limit is " + MAX_OUTBOX_CHANGE_COUNT
-                    + "; skip the mailbox, and repair it in several undos with --until");
+    }
+
+    /** The queued entries hold the fallbacks of the old plan. */
+    private void compareFallbacks() {
+        LongSortedSet emailIds = new LongAVLTreeSet();
+        for (UserFilterReplay replay : List.of(oldPlan, newPlan)) {
+            for (long emailId : replay.fallbacksByEmail.keySet()) {
+                if (!Objects.equals(oldPlan.fallbacksByEmail.get(emailId), newPlan.fallbacksByEmail.get(emailId))) {
+                    emailIds.add(emailId);
+                }
+            }
         }
-        return report.isEmpty() ? null : diff.setReport(report.build(mailbox)).build();
+        Set<OutboxEntry> withdrawals = new HashSet<>(diff.getWithdrawalsList());
+        for (long emailId : emailIds) {
+            for (OutboxEntry entry : outbox.listQueuedEntries(emailId)) {
+                OutboxEntry key = createKey(emailId, entry.getMail().getAction());
+                Verdict fallback = newPlan.getFallback(emailId, key.getMail().getAction());
+                if (entry.hasFallback()
+                        && entry.getDeliveryPosition() > plan.getStartPosition()
+                        && !withdrawals.contains(key)
+                        && !fallback.equals(entry.getFallback())) {
+                    diff.addFallbackChanges(key.toBuilder().setFallback(fallback));
+                }
+            }
+        }
+    }
+
+    private static OutboxEntry createKey(long emailId, OutgoingAction action) {
+        return OutboxEntry.newBuilder()
+                .setEmailId(emailId)
+                .setMail(OutgoingMail.newBuilder().setAction(action))
+                .build();
     }
 
     public static void addTotals(UserFilterReport report, UndoTotals.Builder totals) {
@@ -130,15 +196,14 @@ public final class UserFilterDiffBuilder {
 
     /** The user's own scripts stay as they are, so the repair loses no edit. */
     private ScriptSet installScript(ScriptSet scripts, String source) {
-        ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
-        if (active != null && table.readSource(active.getVersion()).equals(source)) {
+        if (ScriptTimeline.findActiveScript(table, scripts, source) != null) {
             return scripts;
         }
         diff.setInstalledSource(source);
         return ScriptTimeline.installScript(
                 scripts,
                 ScriptEntry.newBuilder()
-                        .setName("repaired-" + Diffs.formatUndoId(plan.getUndo()))
+                        .setName(ScriptTimeline.getInstalledName(plan.getUndo()))
                         .setSizeBytes(diff.getInstalledSourceBytes().size())
                         .build());
     }
@@ -159,15 +224,14 @@ public final class UserFilterDiffBuilder {
     private void dropMail(EntryKey key, boolean isInOldPlan) {
         OutboxEntry entry = outbox.findEntry(key.emailId(), key.action());
         // The entry of a repeat's action can belong to an earlier delivery, which still asks for it.
-        if (entry == null || !deliveries.containsKey(entry.getDeliveryPosition())) {
+        if (entry == null
+                || !entry.getMail().getAction().equals(key.action())
+                || !deliveries.containsKey(entry.getDeliveryPosition())) {
             return;
         }
         boolean isQueued = entry.getState() == OutboxState.OUTBOX_STATE_QUEUED;
         if (isQueued) {
-            diff.addWithdrawalsBuilder()
-                    .setEmailId(key.emailId())
-                    .getMailBuilder()
-                    .setAction(key.action());
+            diff.addWithdrawals(createKey(key.emailId(), key.action()));
         }
         if (isQueued || (isInOldPlan && OutboxTable.mayBeSent(entry))) {
             report.addMail(
@@ -179,18 +243,34 @@ public final class UserFilterDiffBuilder {
         }
     }
 
-    private void addLateForward(EntryKey key, long position, UserProgram present) {
+    /** Reads {@code ResolvedRepair.lost_position}, which can change after the plan was created. */
+    private long readLostPosition() {
+        return UndoRows.listActiveStates(mailbox.getShard()).stream()
+                .map(UndoState::getRepair)
+                .filter(repair -> repair.getUndo() == plan.getUndo())
+                .mapToLong(ResolvedRepair::getLostPosition)
+                .max()
+                .orElse(0);
+    }
+
+    private void addLateForward(EntryKey key, long position, UserProgram present, long lostPosition) {
         PlannedActions delivery = Objects.requireNonNull(deliveries.get(position));
         long rescanUndo = newPlan.actionsByPosition.containsKey(position) ? delivery.rescanUndo() : 0;
         if (OutboxTable.canQueue(outbox.findEntry(key.emailId(), key.action()))
                 && listPresentActions(present, delivery, rescanUndo).contains(key.action())) {
-            diff.addLateForwardsBuilder()
-                    .setEmailId(key.emailId())
-                    .setDeliveryPosition(position)
-                    .getMailBuilder()
+            OutboxEntry.Builder entry =
+                    diff.addLateForwardsBuilder().setEmailId(key.emailId()).setDeliveryPosition(position);
+            entry.getMailBuilder()
                     .setAction(key.action())
                     .setSender(delivery.envelope().getSender());
-            report.addMail(key.emailId(), key.action(), OutgoingOutcome.OUTGOING_OUTCOME_SENT_LATE);
+            if (position > plan.getLastPositionBelowLevel5()) {
+                entry.setFallback(newPlan.getFallback(key.emailId(), key.action()));
+            }
+            if (position <= lostPosition) {
+                entry.setState(OutboxState.OUTBOX_STATE_REFUSED);
+            } else {
+                report.addMail(key.emailId(), key.action(), OutgoingOutcome.OUTGOING_OUTCOME_SENT_LATE);
+            }
         }
     }
 

@@ -1,21 +1,29 @@
 package org.mailrewind.shard.undo.userfilter;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.proto.Cutover;
 import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutgoingAction;
-import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.ScriptSet;
+import org.mailrewind.model.proto.UnsentMail;
+import org.mailrewind.model.proto.UserFilterReport;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
@@ -24,6 +32,7 @@ import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.UserFilterPlan;
 import org.mailrewind.shard.filter.FilterChain;
 import org.mailrewind.shard.filter.FilterEvaluator;
+import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.filter.UserProgram;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.RepeatHeaders;
@@ -39,6 +48,7 @@ import org.mailrewind.store.StoredMailbox;
 /** Runs a user's scripts in one plan of one mailbox, on the deliveries for which the recorded result may not hold. */
 public final class UserFilterReplay implements UserFilterPlan {
     private static final int ACTION_SIZE_BYTES = 400;
+    private static final int MAP_ENTRY_SIZE_BYTES = 32;
 
     /** The plan's state for {@code duplicate} tests. */
     public interface IdTracker {
@@ -60,13 +70,26 @@ public final class UserFilterReplay implements UserFilterPlan {
     /** @param undo the undo whose script replaces the active one, or zero */
     private record ProgramKey(long undo, FeatureLevel level) {}
 
-    final ScriptTimeline timeline = new ScriptTimeline();
+    /** The actions of a delivery whose script has filed nothing, and its {@code OutboxEntry.fallback}. */
+    record Fallback(List<OutgoingAction> actions, Verdict verdict) {}
+
+    final ScriptPlan scripts;
+
+    /** By email id. Holds each email that this plan would lose if its outgoing mail were not sent. */
+    final Long2ObjectMap<Fallback> fallbacksByEmail = new Long2ObjectOpenHashMap<>(0);
+
+    /** The reports of the latest cutovers that had no notice, because the mailbox stayed deleted. */
+    final List<UserFilterReport> pendingReports = new ArrayList<>(0);
+
+    /** Whether such a cutover is from below feature level 5, and so has left the scripts and the outbox as they were. */
+    boolean hasUnappliedCutover;
 
     /** Holds each first delivery whose actions differ from the recorded ones, and each repeat with actions. */
     final Map<Long, PlannedActions> actionsByPosition = new HashMap<>(0);
 
     private final ShardPlan plan;
     private final IdTracker ids;
+    private final Map<Fallback, Fallback> distinctFallbacks = new HashMap<>(0);
     private boolean hasOtherIds;
     private long actionCount;
     private long searchedBytes;
@@ -76,8 +99,6 @@ public final class UserFilterReplay implements UserFilterPlan {
     private @Nullable Supplier<ReplayReader> reader;
     private @Nullable String address;
 
-    private long lastPositionBelowLevel5;
-
     /** The last result of {@link #findProgram} and its inputs, until the scripts change. */
     private @Nullable ProgramKey programKey;
 
@@ -86,6 +107,7 @@ public final class UserFilterReplay implements UserFilterPlan {
     public UserFilterReplay(ShardPlan plan, IdTracker ids) {
         this.plan = plan;
         this.ids = ids;
+        scripts = new ScriptPlan(plan);
     }
 
     /** Takes the reader of the record that is being planned. */
@@ -93,7 +115,6 @@ public final class UserFilterReplay implements UserFilterPlan {
         mailbox = currentMailbox;
         reader = currentReader;
         searchedBytes = 0;
-        lastPositionBelowLevel5 = currentMailbox.getShard().getLastPositionBelowLevel5();
     }
 
     public void endCatchUp() {
@@ -109,7 +130,7 @@ public final class UserFilterReplay implements UserFilterPlan {
     }
 
     public long estimateSizeBytes() {
-        return ACTION_SIZE_BYTES * actionCount;
+        return ACTION_SIZE_BYTES * actionCount + (long) MAP_ENTRY_SIZE_BYTES * fallbacksByEmail.size();
     }
 
     @Override
@@ -120,14 +141,44 @@ public final class UserFilterReplay implements UserFilterPlan {
         Verb verb = outline.parseRecord().getVerb();
         ScriptTable table = new ScriptTable(getMailbox());
         if (verb.hasCutover()) {
-            timeline.planCutover(
-                    table,
-                    outline.getPosition(),
-                    !isReverted.test(verb.getCutover().getUndo()));
+            Cutover cutover = verb.getCutover();
+            scripts.planCutover(table, outline.getPosition(), cutover.getUndo(), isReverted.test(cutover.getUndo()));
+            collectReport(cutover, outline.getPosition());
         } else {
-            timeline.planChange(table, verb.getChangeScript(), outline.getPosition(), isCancelled);
+            scripts.planChange(table, outline, isCancelled, isReverted);
         }
         releaseProgram();
+    }
+
+    private void collectReport(Cutover cutover, long position) {
+        MailboxDiff diff = cutover.getDiff();
+        hasUnappliedCutover = diff.getDeleted() && position <= plan.getLastPositionBelowLevel5();
+        if (!diff.getDeleted()) {
+            pendingReports.clear();
+        } else if (!cutover.getHasNotice() && diff.getUserFilter().hasReport()) {
+            pendingReports.add(diff.getUserFilter().getReport());
+        }
+    }
+
+    @Override
+    public Verdict planFallback(DeliveryOutline delivery) {
+        UnsentMail unsent = delivery.parseDeliver().getUnsentMail();
+        long emailId = delivery.getEmailId().value();
+        Verdict verdict = unsent.getDeliveryPosition() > plan.getStartPosition()
+                ? getFallback(emailId, unsent.getAction())
+                : delivery.getVerdict();
+        if (verdict.getTargetsCount() > 0) {
+            fallbacksByEmail.remove(emailId);
+        }
+        return verdict;
+    }
+
+    /** Returns {@code OutboxEntry.fallback} for an action of a planned delivery. */
+    Verdict getFallback(long emailId, OutgoingAction action) {
+        Fallback fallback = fallbacksByEmail.get(emailId);
+        return fallback != null && fallback.actions().contains(action)
+                ? fallback.verdict()
+                : Verdict.getDefaultInstance();
     }
 
     @Override
@@ -136,28 +187,43 @@ public final class UserFilterReplay implements UserFilterPlan {
         UserFilterRun recorded = delivery.isDuplicate()
                 ? UserFilterRun.getDefaultInstance()
                 : Objects.requireNonNullElse(delivery.getUserFilter(), UserFilterRun.getDefaultInstance());
+        boolean isAtLevel5 = delivery.getPosition() > plan.getLastPositionBelowLevel5();
+        Verdict recordedInput =
+                recorded.hasResolvedSiteVerdict() ? recorded.getResolvedSiteVerdict() : delivery.getSiteVerdict();
+        boolean mayDiffer = mayDiffer(delivery, siteVerdict, recorded, context);
+        Verdict input = mayDiffer ? siteVerdict : recordedInput;
+        if (isAtLevel5 && (mayDiffer || context.mayHaveOtherInputs())) {
+            input = Deliveries.resolveMissingFolders(siteVerdict, context.folderExists());
+        }
         Verdict verdict = delivery.getVerdict();
         List<OutgoingAction> actions = recorded.getActionsList();
         List<Long> hashes = recorded.getTrackedIdHashesList();
-        if (mayDiffer(delivery, siteVerdict, recorded, context)) {
-            UserProgram program = FilterChain.reachesUser(siteVerdict)
+        if (mayDiffer || !input.equals(recordedInput)) {
+            UserProgram program = FilterChain.reachesUser(input)
                     ? findProgram(context.userFilterUndo(), delivery.getPosition())
                     : null;
             DuplicateTests duplicates = ids.startDelivery(getMailbox(), delivery);
             FilterChain.Result result = program == null
                     ? new FilterChain.Result(siteVerdict, List.of(), "")
-                    : runProgram(program, delivery, siteVerdict, context, duplicates);
+                    : runProgram(program, delivery, input, context, duplicates);
             if (context.isInRange() || result.verdict().getTargetsCount() > 0) {
                 verdict = result.verdict();
             }
-            actions = result.listActions();
+            actions = isAtLevel5
+                    ? result.outgoingMail().stream()
+                            .map(OutgoingActions::addDigest)
+                            .toList()
+                    : result.listActions();
             hashes = List.copyOf(duplicates.getTrackedHashes());
             hasOtherIds |= !hashes.equals(recorded.getTrackedIdHashesList());
-            if (hasUnsentAction(delivery, siteVerdict, result.verdict(), actions, recorded)) {
-                verdict = siteVerdict;
+            if (hasUnsentAction(delivery, input, result.verdict(), actions, recorded)) {
+                verdict = input;
             }
-        } else if (hasUnsentAction(delivery, siteVerdict, verdict, actions, recorded)) {
-            verdict = siteVerdict;
+        } else if (hasUnsentAction(delivery, input, verdict, actions, recorded)) {
+            verdict = input;
+        }
+        if (isAtLevel5 && !actions.isEmpty()) {
+            addFallback(delivery, new Fallback(actions, OutgoingActions.computeFallback(input, verdict, actions)));
         }
         ids.replaceUserIds(delivery, recorded.getTrackedIdHashesList(), hashes);
         if (!actions.equals(recorded.getActionsList()) || (delivery.isRepeat() && !actions.isEmpty())) {
@@ -175,8 +241,27 @@ public final class UserFilterReplay implements UserFilterPlan {
         return verdict;
     }
 
+    /** A repeat adds its actions to those of the earlier deliveries, which may still be queued. */
+    private void addFallback(DeliveryOutline delivery, Fallback fallback) {
+        if (fallback.verdict().getTargetsCount() == 0) {
+            return;
+        }
+        Fallback earlier = fallbacksByEmail.get(delivery.getEmailId().value());
+        Fallback merged = earlier == null
+                ? fallback
+                : new Fallback(
+                        Stream.concat(earlier.actions().stream(), fallback.actions().stream())
+                                .distinct()
+                                .toList(),
+                        earlier.verdict());
+        if (distinctFallbacks.putIfAbsent(merged, merged) == null) {
+            actionCount += merged.actions().size();
+        }
+        fallbacksByEmail.put(delivery.getEmailId().value(), distinctFallbacks.get(merged));
+    }
+
     private boolean mayDiffer(DeliveryOutline delivery, Verdict siteVerdict, UserFilterRun recorded, Context context) {
-        return timeline.differsFromLive()
+        return scripts.getDeliveryTimeline().differsFromLive()
                 || context.userFilterUndo() != 0
                 || context.rescanUndo() != 0
                 || delivery.isDuplicate()
@@ -194,7 +279,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         return !actions.isEmpty()
                 && FilterChain.lacksUserTarget(siteVerdict, verdict)
                 && actions.stream()
-                        .anyMatch(action -> action.getKind() != OutgoingKind.OUTGOING_KIND_VACATION
+                        .anyMatch(action -> OutgoingActions.replacesCopy(action)
                                 && (!recorded.getActionsList().contains(action) || wasWithdrawn(delivery, action)));
     }
 
@@ -208,14 +293,14 @@ public final class UserFilterReplay implements UserFilterPlan {
     private @Nullable UserProgram findProgram(long userFilterUndo, long position) {
         ProgramKey key = new ProgramKey(
                 userFilterUndo,
-                position > lastPositionBelowLevel5 ? FeatureLevel.RELEASE_0_5 : FeatureLevel.RELEASE_0_4);
+                position > plan.getLastPositionBelowLevel5() ? FeatureLevel.RELEASE_0_5 : FeatureLevel.RELEASE_0_4);
         if (!key.equals(programKey)) {
             releaseProgram();
             ScriptTable table = new ScriptTable(getMailbox());
-            ScriptSet scripts = timeline.getScripts(table, position);
+            ScriptSet set = scripts.getDeliveryTimeline().getScripts(table, position);
             leasedProgram = userFilterUndo == 0
-                    ? UserProgram.loadActive(scripts, table, key.level())
-                    : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), scripts, table, key.level());
+                    ? UserProgram.loadActive(set, table, key.level())
+                    : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), set, table, key.level());
             programKey = key;
         }
         return leasedProgram;

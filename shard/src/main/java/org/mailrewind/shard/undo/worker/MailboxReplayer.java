@@ -216,9 +216,9 @@ public final class MailboxReplayer {
     private MailboxDiff addUserFilterDiff(MailboxDiff diff, StoredMailbox mailbox) {
         UserFilterReplay oldPlan = oldFilter.getUserFilter();
         UserFilterReplay newPlan = newFilter.getUserFilter();
-        UserFilterDiff userFilter = oldPlan == null || newPlan == null || diff.getDeleted()
+        UserFilterDiff userFilter = oldPlan == null || newPlan == null
                 ? null
-                : new UserFilterDiffBuilder(plan, address, mailbox, oldPlan, newPlan).build();
+                : new UserFilterDiffBuilder(plan, address, mailbox, oldPlan, newPlan).build(diff.getDeleted());
         if (userFilter == null) {
             return diff;
         }
@@ -314,10 +314,11 @@ public final class MailboxReplayer {
         newFilter.verdicts.addTo(totals, plan.hasVersion3Totals());
         changes.addTo(totals);
         UnchangedEmails.addTotals(replay.listUnchangedEmails(), totals);
-        if (layoutDiff.hasUserFilter()) {
+        boolean hasReport = layoutDiff.getUserFilter().hasReport();
+        if (hasReport) {
             UserFilterDiffBuilder.addTotals(layoutDiff.getUserFilter().getReport(), totals);
         }
-        if (totals.getChanges() + folderChangeCount > 0 || layoutDiff.hasUserFilter()) {
+        if (totals.getChanges() + folderChangeCount > 0 || hasReport) {
             totals.setMailboxesChanged(1)
                     .addMostChanged(MailboxTotal.newBuilder()
                             .setAddress(address.value())

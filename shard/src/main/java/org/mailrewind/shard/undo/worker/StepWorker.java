@@ -24,6 +24,7 @@ import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
@@ -123,7 +124,8 @@ public final class StepWorker {
                 Objects.requireNonNullElse(failure.getMessage(), failure.toString()),
                 failure instanceof UndoMemory.LimitExceededException
                         || failure instanceof MemoryMeter.LimitExceededException
-                        || failure instanceof PartBuilder.OversizedChangeException);
+                        || failure instanceof PartBuilder.OversizedChangeException
+                        || failure instanceof UserFilterDiffBuilder.OversizedDiffException);
     }
 
     private final class Task {
