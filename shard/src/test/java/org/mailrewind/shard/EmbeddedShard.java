@@ -113,7 +113,11 @@ public final class EmbeddedShard implements MailboxClient, ControlClient, AutoCl
     }
 
     public OutboxService startOutbox(RelayOptions options) {
-        return new OutboxService(options, host.getReplicas(), this, new SimpleMeterRegistry());
+        return startOutbox(options, this);
+    }
+
+    public OutboxService startOutbox(RelayOptions options, MailboxClient client) {
+        return new OutboxService(options, host.getReplicas(), client, new SimpleMeterRegistry());
     }
 
     List<String> listRecentAlerts() {

@@ -3,25 +3,18 @@ package org.mailrewind.sieve;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.NamedAddress;
 import org.mailrewind.sieve.Token.Kind;
 
 /** Compiles the commands that ask for outgoing mail: {@code redirect}, {@code reject} and {@code vacation}. */
 final class OutboundCompiler {
     private static final Duration DEFAULT_VACATION_PERIOD = Duration.ofDays(7);
     private static final Duration MAX_VACATION_PERIOD = Duration.ofDays(90);
-    private static final int MAX_MAILBOX_CHARACTERS = 512;
-    private static final int MAX_ADDRESS_CHARACTERS = 254;
-    private static final Pattern NAME_AND_ADDRESS = Pattern.compile("[^<>\\p{Cc}]*+<([^<>]++)>");
-    private static final Pattern ADDRESS = Pattern.compile(
-            "([^ \\p{Cc}\"<>()@,;:\\\\\\[\\]]++|\"[^\\p{Cc}\"<>\\\\]++\")@((?:[\\p{L}\\p{M}\\p{N}_-]++\\.)*+[\\p{L}\\p{M}\\p{N}_-]++)");
 
     private OutboundCompiler() {}
 
@@ -44,7 +37,11 @@ final class OutboundCompiler {
             return new Command.SendMail(compileVacation(reader), true);
         }
         reader.checkExtension(name, name.text());
-        return new Command.SendMail(reader.readArgument("a reason in quotes", OutboundAction.Reject::new), false);
+        boolean isDeliveryFailure = name.text().equals("ereject");
+        return new Command.SendMail(
+                reader.readArgument(
+                        "a reason in quotes", reason -> new OutboundAction.Reject(reason, isDeliveryFailure)),
+                false);
     }
 
     private static Function<Evaluation, OutboundAction> compileVacation(TokenReader reader)
@@ -63,14 +60,12 @@ final class OutboundCompiler {
 
     /** Returns the address of an RFC 5228 2.4.2.3 mailbox, with its domain in lower case. */
     private static String parseAddress(String mailbox) {
-        Matcher named = NAME_AND_ADDRESS.matcher(mailbox.strip());
-        String text = named.matches() ? named.group(1) : mailbox.strip();
-        Matcher address = ADDRESS.matcher(text);
-        if (mailbox.length() > MAX_MAILBOX_CHARACTERS || text.length() > MAX_ADDRESS_CHARACTERS || !address.matches()) {
+        NamedAddress parsed = NamedAddress.parseMailbox(mailbox);
+        if (parsed == null) {
             throw new IllegalArgumentException("expected one address such as \"user@example.org\", found "
                     + new Token(Kind.STRING, mailbox, 0, 0).describe());
         }
-        return address.group(1) + "@" + address.group(2).toLowerCase(Locale.ROOT);
+        return parsed.address();
     }
 
     /** The arguments of one {@code vacation} command (RFC 5230 section 4), with their defaults. */

@@ -131,8 +131,7 @@ public final class NodeRestore {
             try (StoppedReplica replica = shards.openStoppedReplica(group)) {
                 long index = replay.replayInto(
                         replica.getStateMachine(), StoppedReplica::readEntryTimeMs, downloadDirectory);
-                int idSalt = request.getTopology().getInstallationId().hashCode() >>> 1 | 1;
-                seedGroup(request, group, replica.getStateMachine(), replica.cancelOutgoingMail(index, idSalt));
+                seedGroup(request, group, replica.getStateMachine(), index);
             }
         }
     }

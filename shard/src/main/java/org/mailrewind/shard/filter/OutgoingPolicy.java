@@ -71,6 +71,7 @@ public final class OutgoingPolicy {
                         ? null
                         : startMail(OutgoingKind.OUTGOING_KIND_REJECTION, sender)
                                 .setText(reject.reason())
+                                .setIsDeliveryFailure(reject.isDeliveryFailure())
                                 .build();
             case OutboundAction.Vacation vacation ->
                 isAutomated() || isDisposed(verdict) ? null : prepareReply(vacation);
@@ -80,8 +81,18 @@ public final class OutgoingPolicy {
     private boolean isLoop(String recipient) {
         return normalizeAddress(recipient).equals(normalizeAddress(input.address()))
                 || countOwnFields(FORWARDER_FIELD) > 0
-                || countOwnFields("Delivered-To") > 1
+                || countOwnFields("Delivered-To") > (hasMtaDeliveryField() ? 2 : 1)
                 || header.streamFields("Received").count() > MAX_RECEIVED_FIELD_COUNT;
+    }
+
+    /** An MTA can add a Delivered-To for this very delivery, above its own Received field and so below this system's. */
+    private boolean hasMtaDeliveryField() {
+        return header.streamFields()
+                .dropWhile(field -> !field.hasName("Received"))
+                .skip(1)
+                .takeWhile(field -> !field.hasName("Received"))
+                .anyMatch(field -> field.hasName("Delivered-To")
+                        && normalizeAddress(field.getValue().strip()).equals(normalizeAddress(input.address())));
     }
 
     private long countOwnFields(String name) {

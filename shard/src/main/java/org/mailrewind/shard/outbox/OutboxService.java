@@ -10,22 +10,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.rpc.NodeAddress;
+import org.mailrewind.shard.outbox.TaskQueue.Task;
 import org.mailrewind.shard.replica.ShardAccess;
-import org.mailrewind.store.OutboxQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,34 +29,23 @@ import org.slf4j.LoggerFactory;
 public final class OutboxService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OutboxService.class);
 
-    /** Well below Postfix's limit of 50 for each client. */
-    private static final int CONNECTION_COUNT = 16;
-
-    private static final int PAGE_SIZE = 256;
-    private static final int MAX_TASK_COUNT = 512;
-    private static final Duration SCAN_INTERVAL = Duration.ofMillis(200);
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMillis(500);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TLS_RETRY_INTERVAL = Duration.ofMinutes(1);
     private static final Duration WARNING_AGE = Duration.ofMinutes(15);
-
-    private record Task(ShardOutbox shard, OutboxQueue.Item item) {}
 
     private final RelayOptions options;
     private final Collection<? extends ShardAccess> replicas;
     private final MailboxClient client;
     private final Map<ShardAccess, ShardOutbox> ledShards = new ConcurrentHashMap<>();
-    private final Set<OutboxQueue.Item> activeItems = ConcurrentHashMap.newKeySet();
-    private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
+    private final TaskQueue tasks = new TaskQueue();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("outbox-timer").daemon().factory());
     private final List<Thread> senders = new ArrayList<>();
-
-    /** Each running attempt holds one permit, and {@link #close} takes them all. */
-    private final Semaphore attemptPermits = new Semaphore(CONNECTION_COUNT, true);
-
-    private final AtomicInteger openConnectionCount = new AtomicInteger();
     private final AtomicLong nextConnectNanos = new AtomicLong(System.nanoTime());
+    private final AtomicLong nextTlsNanos = new AtomicLong(System.nanoTime());
+    private volatile boolean isClosed;
 
     /**
      * Starts the threads.
@@ -86,10 +71,13 @@ public final class OutboxService implements AutoCloseable {
         timer.scheduleWithFixedDelay(
                 () -> visitLedShards(ShardOutbox::updateStatus), 0, STATUS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         NodeAddress address = options.address();
+        timer.scheduleWithFixedDelay(
+                () -> visitLedShards(shard -> shard.scanQueue(tasks)),
+                0,
+                ShardOutbox.SCAN_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
         if (address != null) {
-            timer.scheduleWithFixedDelay(
-                    () -> visitLedShards(this::queueTasks), 0, SCAN_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            for (int index = 0; index < CONNECTION_COUNT; index++) {
+            for (int index = 0; index < TaskQueue.CONNECTION_COUNT; index++) {
                 senders.add(Thread.ofPlatform()
                         .name("outbox-sender-" + index)
                         .daemon()
@@ -130,21 +118,12 @@ public final class OutboxService implements AutoCloseable {
         Collections.shuffle(leaders);
         for (ShardAccess replica : leaders) {
             try {
-                visitor.accept(ledShards.computeIfAbsent(replica, _ -> new ShardOutbox(replica, options)));
+                visitor.accept(ledShards.computeIfAbsent(
+                        replica, _ -> new ShardOutbox(replica, options, client, () -> isClosed)));
             } catch (RuntimeException e) {
                 LOG.debug("The outbox of shard {} will be read again", replica.getShard(), e);
                 replica.reportIfCorrupt(e);
             }
-        }
-    }
-
-    private void queueTasks(ShardOutbox shard) {
-        if (isRelayDown() && openConnectionCount.get() == 0) {
-            shard.restartPass();
-        } else if (tasks.size() < MAX_TASK_COUNT) {
-            shard.takeDueItems(PAGE_SIZE).stream()
-                    .filter(activeItems::add)
-                    .forEach(item -> tasks.add(new Task(shard, item)));
         }
     }
 
@@ -155,16 +134,17 @@ public final class OutboxService implements AutoCloseable {
     private void runSender(NodeAddress address) {
         try {
             while (true) {
-                Task task = tasks.take();
+                Task task = tasks.takeTask(Duration.ofHours(1));
+                if (task == null) {
+                    continue;
+                }
                 RelayConnection connection = isRelayDown() ? null : openConnection(address);
                 if (connection == null) {
                     // A relay that limits its connections still serves the open ones.
-                    tasks.add(task);
+                    tasks.returnTask(task);
                     Thread.sleep(Duration.ofNanos(nextConnectNanos.get() - System.nanoTime()));
                 } else {
-                    openConnectionCount.incrementAndGet();
                     runTasks(task, connection);
-                    openConnectionCount.decrementAndGet();
                 }
             }
         } catch (InterruptedException _) {
@@ -172,9 +152,22 @@ public final class OutboxService implements AutoCloseable {
         }
     }
 
+    private RelayConnection connectOpportunistically(NodeAddress address) throws IOException {
+        try {
+            return new RelayConnection(address, System.nanoTime() - nextTlsNanos.get() >= 0);
+        } catch (SSLHandshakeException e) {
+            nextTlsNanos.set(System.nanoTime() + TLS_RETRY_INTERVAL.toNanos());
+            LOG.warn(
+                    "STARTTLS with the relay at {} has failed, so mail is sent in clear text: {}",
+                    address,
+                    e.getMessage());
+            return new RelayConnection(address, false);
+        }
+    }
+
     private @Nullable RelayConnection openConnection(NodeAddress address) {
         try {
-            return new RelayConnection(address);
+            return connectOpportunistically(address);
         } catch (IOException e) {
             long timeNanos = System.nanoTime();
             if (timeNanos
@@ -187,10 +180,12 @@ public final class OutboxService implements AutoCloseable {
         }
     }
 
-    /** Runs tasks until none arrives in time or one fails, and closes {@code connection}. */
+    /** Runs tasks until none arrives in time or {@code connection} is used up, and closes that. */
     private void runTasks(Task first, RelayConnection connection) throws InterruptedException {
         try (connection) {
-            for (Task task = first; task != null; task = tasks.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            for (Task task = first;
+                    task != null;
+                    task = connection.isReusable() ? tasks.takeTask(IDLE_TIMEOUT) : null) {
                 if (!runTask(task, connection)) {
                     return;
                 }
@@ -199,12 +194,12 @@ public final class OutboxService implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code connection} can be used again. */
-    private boolean runTask(Task task, RelayConnection connection) throws InterruptedException {
+    /** Returns false if {@code connection} has failed. */
+    private boolean runTask(Task task, RelayConnection connection) {
         ShardAccess replica = task.shard().replica;
-        attemptPermits.acquire();
+        SendAttempt attempt = null;
         try {
-            SendAttempt attempt = replica.isLeading() ? task.shard().prepareAttempt(task.item(), client) : null;
+            attempt = replica.isLeading() ? task.shard().prepareAttempt(task.item()) : null;
             if (attempt != null) {
                 attempt.sendMail(connection);
             }
@@ -217,8 +212,12 @@ public final class OutboxService implements AutoCloseable {
             replica.reportIfCorrupt(e);
             return false;
         } finally {
-            activeItems.remove(task.item());
-            attemptPermits.release();
+            tasks.releaseConnection(task);
+            if (attempt == null) {
+                tasks.finishTask(task);
+            } else {
+                var _ = attempt.getReport().thenRun(() -> tasks.finishTask(task));
+            }
         }
     }
 
@@ -227,13 +226,14 @@ public final class OutboxService implements AutoCloseable {
     public void close() {
         timer.close();
         try {
-            if (!attemptPermits.tryAcquire(CONNECTION_COUNT, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (!tasks.drainStartedTasks(CLOSE_TIMEOUT)) {
                 LOG.warn(
                         "The relay has not answered within {} s, so mail may be sent twice", CLOSE_TIMEOUT.toSeconds());
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+        isClosed = true;
         senders.forEach(Thread::interrupt);
     }
 }

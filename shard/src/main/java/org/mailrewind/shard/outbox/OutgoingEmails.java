@@ -3,7 +3,6 @@ package org.mailrewind.shard.outbox;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -13,27 +12,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.mailrewind.mime.HeaderBlock;
-import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.mime.HeaderField;
-import org.mailrewind.model.DomainNames;
+import org.mailrewind.model.NamedAddress;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.OutgoingMail;
-import org.mailrewind.shard.filter.OutgoingPolicy;
 import org.mailrewind.store.notice.NoticeWordings;
 
-/** Composes the bytes of outgoing mail from an outbox entry and the stored email. Each attempt gives the same bytes. */
+/** Composes vacation replies and rejections from an outbox entry and the stored email. Each attempt gives the same Message-ID. */
 final class OutgoingEmails {
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("EEE, d MMM uuuu HH:mm:ss xx", Locale.US)
             .withZone(ZoneOffset.UTC);
     private static final Pattern MESSAGE_ID = Pattern.compile("<[!-~&&[^<>]]{1,250}>");
-    private static final Pattern NAME_AND_ADDRESS = Pattern.compile("\"?([^<>]*?)\"?\\s*(<[^<>]*>)");
+    private static final Pattern ATOMS = Pattern.compile("[\\w!#$%&'*+/=?^`{|}~-]++(?: [\\w!#$%&'*+/=?^`{|}~-]++)*+");
+    private static final String ENCODING_FIELD = "Content-Transfer-Encoding";
     private static final int MAX_REFERENCE_COUNT = 50;
     private static final int MAX_SUBJECT_CODE_POINTS = 900;
     private static final int MAX_LINE_LENGTH = 998;
@@ -44,10 +41,12 @@ final class OutgoingEmails {
     private final OutgoingMail mail;
     private final HeaderBlock original;
     private final String uniqueId;
+    private final boolean allowsEightBit;
     private final StringBuilder text = new StringBuilder();
 
-    private OutgoingEmails(String address, OutboxEntry entry, byte[] header) {
-        this.address = address;
+    private OutgoingEmails(String address, OutboxEntry entry, byte[] header, boolean allowsEightBit) {
+        this.address = NamedAddress.encodeDomain(address);
+        this.allowsEightBit = allowsEightBit;
         this.entry = entry;
         mail = entry.getMail();
         original = HeaderBlock.of(header);
@@ -55,19 +54,9 @@ final class OutgoingEmails {
                 .substring(0, 32);
     }
 
-    /** Returns the first part of a forward, given that of the stored email. Only the final delivery adds a Return-Path (RFC 5321 4.4). */
-    static byte[] composeForwardStart(String address, byte[] start) {
-        HeaderCursor cursor = HeaderBlock.of(start).openCursor();
-        int offset = cursor.advance() && cursor.hasName("Return-Path") ? cursor.getEndOffset() : 0;
-        ByteArrayOutputStream result = new ByteArrayOutputStream();
-        result.writeBytes((OutgoingPolicy.FORWARDER_FIELD + ": " + address + "\r\n").getBytes(UTF_8));
-        result.write(start, offset, start.length - offset);
-        return result.toByteArray();
-    }
-
     /** Returns a whole vacation reply or rejection from the mailbox {@code address}, for the email with {@code header}. */
-    static byte[] composeReply(String address, OutboxEntry entry, byte[] header) {
-        OutgoingEmails email = new OutgoingEmails(address, entry, header);
+    static byte[] composeReply(String address, OutboxEntry entry, byte[] header, boolean allowsEightBit) {
+        OutgoingEmails email = new OutgoingEmails(address, entry, header, allowsEightBit);
         if (entry.getMail().getAction().getKind() == OutgoingKind.OUTGOING_KIND_VACATION) {
             email.writeVacationReply();
         } else {
@@ -80,10 +69,10 @@ final class OutgoingEmails {
     private void writeVacationReply() {
         String subject = original.findText("Subject");
         writeReplyFields(
-                encodeMailbox(mail.getFrom()),
+                Objects.requireNonNullElse(NamedAddress.parseMailbox(mail.getFrom()), new NamedAddress("", address)),
                 mail.hasSubject()
-                        ? mail.getSubject()
-                        : subject == null || subject.isBlank() ? "Automated reply" : "Auto: " + subject);
+                        ? encodeScriptSubject(mail.getSubject())
+                        : encodeSubject(subject == null || subject.isBlank() ? "Automated reply" : "Auto: " + subject));
         if (!mail.getIsMime()) {
             writeTextEntity(mail.getText());
             return;
@@ -97,44 +86,77 @@ final class OutgoingEmails {
             writeTextEntity(mail.getText().stripLeading());
             return;
         }
-        fields.forEach(field -> text.append(new String(field.getRawBytes(), UTF_8)));
         int bodyStart = HeaderBlock.findEnd(ByteBuffer.wrap(entity));
-        text.append("\r\n").append(new String(entity, bodyStart, entity.length - bodyStart, UTF_8));
+        String body = new String(entity, bodyStart, entity.length - bodyStart, UTF_8);
+        // A composite entity must not be encoded (RFC 2045 6.4).
+        boolean needsEncoding = !isTransmittable(body)
+                && fields.stream()
+                        .noneMatch(field -> field.hasName("Content-Type")
+                                ? field.getValue().matches("(?is)\\s*(multipart|message)/.*")
+                                : field.hasName(ENCODING_FIELD)
+                                        && !field.getValue().matches("(?i)\\s*([78]bit|binary)\\s*"));
+        fields.stream()
+                .filter(field -> !needsEncoding || !field.hasName(ENCODING_FIELD))
+                .forEach(field -> text.append(new String(field.getRawBytes(), UTF_8).stripTrailing())
+                        .append("\r\n"));
+        if (needsEncoding) {
+            writeEncodedBody(body);
+        } else {
+            text.append("\r\n").append(body);
+        }
     }
 
-    /** A disposition notification (RFC 5429 2.2.1, RFC 8098). It returns no body, so it cannot carry spam to a forged sender. */
+    /**
+     * A disposition notification (RFC 5429 2.2.1, RFC 8098), or for {@code ereject} a delivery status notification (RFC 5429
+     * 2.1.2, RFC 3464). It returns no body, so it cannot carry spam to a forged sender.
+     */
     private void writeRejection() {
         writeReplyFields(
-                "Mail service <postmaster@" + getDomain() + ">",
-                "Rejected: " + Objects.requireNonNullElse(original.findText("Subject"), ""));
+                new NamedAddress("Mail service", "postmaster@" + getDomain()),
+                encodeSubject("Rejected: " + Objects.requireNonNullElse(original.findText("Subject"), "")));
+        String reportType = mail.getIsDeliveryFailure() ? "delivery-status" : "disposition-notification";
         writeField(
-                "Content-Type",
-                "multipart/report; report-type=disposition-notification;\r\n boundary=\"" + uniqueId + "\"");
+                "Content-Type", "multipart/report; report-type=" + reportType + ";\r\n boundary=\"" + uniqueId + "\"");
         String delimiter = "\r\n--" + uniqueId;
         text.append(delimiter).append("\r\n");
         writeTextEntity("Your message to <" + address + "> was automatically rejected:\r\n" + mail.getText());
-        text.append(delimiter).append("\r\nContent-Type: message/disposition-notification\r\n\r\n");
-        writeField("Final-Recipient", "rfc822; " + address);
-        writeMessageIds("Original-Message-ID", findMessageIds("Message-ID").limit(1));
-        writeField("Disposition", "automatic-action/MDN-sent-automatically; deleted");
-        text.append(delimiter)
-                .append("\r\nContent-Type: text/rfc822-headers\r\nContent-Transfer-Encoding: 8bit\r\n\r\n");
-        int maxLength = text.length() + MAX_RETURNED_HEADER_BYTES;
+        text.append(delimiter).append("\r\nContent-Type: message/" + reportType + "\r\n\r\n");
+        if (mail.getIsDeliveryFailure()) {
+            writeField("Reporting-MTA", "dns; " + getDomain());
+            text.append("\r\n");
+            writeField("Final-Recipient", formatFinalRecipient());
+            writeField("Action", "failed");
+            writeField("Status", "5.7.1");
+        } else {
+            writeField("Final-Recipient", formatFinalRecipient());
+            writeMessageIds("Original-Message-ID", findMessageIds("Message-ID").limit(1));
+            writeField("Disposition", "automatic-action/MDN-sent-automatically; deleted");
+        }
+        text.append(delimiter).append("\r\nContent-Type: text/rfc822-headers\r\n");
+        StringBuilder header = new StringBuilder();
         original.streamFields()
-                .map(field -> new String(field.getRawBytes(), UTF_8))
-                .takeWhile(field -> text.length() + field.length() <= maxLength)
-                .forEach(text::append);
+                .map(field -> new String(field.getRawBytes(), UTF_8).replaceAll("\r(?!\n)", " "))
+                .takeWhile(field -> header.length() + field.length() <= MAX_RETURNED_HEADER_BYTES)
+                .forEach(header::append);
+        writeEncodedBody(header.toString());
         text.append(delimiter).append("--\r\n");
     }
 
-    private void writeReplyFields(String from, String subject) {
-        int[] codePoints = subject.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ")
-                .codePoints()
-                .limit(MAX_SUBJECT_CODE_POINTS)
-                .toArray();
-        writeField("From", from);
-        writeField("To", "<" + mail.getAction().getRecipient() + ">");
-        writeField("Subject", NoticeWordings.encodeFieldText(new String(codePoints, 0, codePoints.length)));
+    /** RFC 6533 3 has a 7-bit form for an address that is not ASCII. */
+    private String formatFinalRecipient() {
+        return isAscii(address)
+                ? "rfc822; " + address
+                : address.codePoints()
+                        .mapToObj(point -> point > '~' || " +=\\".indexOf(point) >= 0
+                                ? "\\x{%X}".formatted(point)
+                                : Character.toString(point))
+                        .collect(Collectors.joining("", "utf-8; ", ""));
+    }
+
+    private void writeReplyFields(NamedAddress from, String encodedSubject) {
+        writeField("From", formatMailbox(from));
+        writeField("To", formatMailbox(new NamedAddress("", mail.getAction().getRecipient())));
+        writeField("Subject", encodedSubject);
         writeField("Date", DATE.format(Instant.ofEpochMilli(entry.getQueueTimeMs())));
         writeField("Message-ID", "<" + uniqueId + "@" + getDomain() + ">");
         writeMessageIds("In-Reply-To", findMessageIds("Message-ID").limit(1));
@@ -149,12 +171,22 @@ final class OutgoingEmails {
     }
 
     private void writeTextEntity(String content) {
-        String lines = content.lines().collect(Collectors.joining("\r\n", "", "\r\n"));
-        boolean isPlain = lines.indexOf(0) < 0
-                && content.lines().allMatch(line -> line.getBytes(UTF_8).length <= MAX_LINE_LENGTH);
         writeField("Content-Type", "text/plain; charset=utf-8");
-        writeField("Content-Transfer-Encoding", isPlain ? "8bit" : "base64");
+        writeEncodedBody(content);
+    }
+
+    /** Ends an entity's header, and adds its body. */
+    private void writeEncodedBody(String content) {
+        String lines = content.lines().collect(Collectors.joining("\r\n", "", "\r\n"));
+        boolean isPlain = isTransmittable(content);
+        writeField(ENCODING_FIELD, !isPlain ? "base64" : isAscii(content) ? "7bit" : "8bit");
         text.append("\r\n").append(isPlain ? lines : Base64.getMimeEncoder().encodeToString(lines.getBytes(UTF_8)));
+    }
+
+    private boolean isTransmittable(String content) {
+        return content.indexOf(0) < 0
+                && (allowsEightBit || isAscii(content))
+                && content.lines().allMatch(line -> line.getBytes(UTF_8).length <= MAX_LINE_LENGTH);
     }
 
     private Stream<String> findMessageIds(String fieldName) {
@@ -176,15 +208,45 @@ final class OutgoingEmails {
     }
 
     private String getDomain() {
-        return DomainNames.toAscii(address.substring(address.indexOf('@') + 1));
+        return address.substring(address.lastIndexOf('@') + 1);
     }
 
-    private static String encodeMailbox(String mailbox) {
-        Matcher parts = NAME_AND_ADDRESS.matcher(mailbox);
-        return mailbox.length() <= MAX_LINE_LENGTH
-                        && parts.matches()
-                        && !US_ASCII.newEncoder().canEncode(parts.group(1))
-                ? NoticeWordings.encodeFieldText(parts.group(1)) + "\r\n " + parts.group(2)
-                : mailbox;
+    /** An ASCII subject is not encoded (RFC 5230 4.3), so any encoded words in it stay as they are. */
+    private static String encodeScriptSubject(String subject) {
+        return isAscii(subject) && subject.length() <= MAX_SUBJECT_CODE_POINTS
+                ? subject
+                : encodeSubject(decodeWords(subject));
+    }
+
+    private static String encodeSubject(String subject) {
+        int[] codePoints = subject.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ")
+                .codePoints()
+                .limit(MAX_SUBJECT_CODE_POINTS)
+                .toArray();
+        return NoticeWordings.encodeFieldText(new String(codePoints, 0, codePoints.length));
+    }
+
+    /** RFC 5322 3.4. A script may give a display name as encoded words. */
+    private static String formatMailbox(NamedAddress mailbox) {
+        String angleAddress = "<" + NamedAddress.encodeDomain(mailbox.address()) + ">";
+        if (mailbox.displayName().isEmpty()) {
+            return angleAddress;
+        }
+        if (ATOMS.matcher(mailbox.displayName()).matches()) {
+            return mailbox.displayName() + " " + angleAddress;
+        }
+        String name = decodeWords(mailbox.displayName()).replaceAll("\\p{Cc}", " ");
+        return isAscii(name) && !name.contains("=?")
+                ? "\"" + name.replaceAll("[\"\\\\]", "\\\\$0") + "\" " + angleAddress
+                : NoticeWordings.encodeFieldText(name) + "\r\n " + angleAddress;
+    }
+
+    private static String decodeWords(String text) {
+        return Objects.requireNonNull(
+                HeaderBlock.of(("Subject: " + text + "\r\n").getBytes(UTF_8)).findText("Subject"));
+    }
+
+    private static boolean isAscii(String text) {
+        return US_ASCII.newEncoder().canEncode(text);
     }
 }

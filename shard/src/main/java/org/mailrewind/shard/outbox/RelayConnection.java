@@ -3,6 +3,7 @@ package org.mailrewind.shard.outbox;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,108 +13,233 @@ import java.io.UncheckedIOException;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ProtocolException;
 import java.net.Socket;
-import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.mailrewind.rpc.NodeAddress;
 
 /** A client's SMTP connection (RFC 5321). One thread uses it, and must close it after an exception. */
 final class RelayConnection implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(40);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration PENDING_REPLY_TIMEOUT = Duration.ofSeconds(5);
 
-    /** RFC 5321 4.5.3.2.6. A shorter wait would send the mail twice. */
+    // RFC 5321 4.5.3.2. A shorter wait for the answer to the final dot would send the mail twice.
+    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration DATA_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration BLOCK_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(10);
 
+    /** Postfix delays its replies from a connection's 10th error, and Exim only queues the mail after its 10th. */
+    private static final int MAX_TRANSACTION_COUNT = 9;
+
     private static final int MAX_REPLY_BYTES = 64 * 1024;
-    private static final Pattern LAST_REPLY_LINE = Pattern.compile("(?s)\\d{3}([^-].*)?");
-    private static final byte[] CRLF = {'\r', '\n'};
+    private static final Pattern REPLY_LINE = Pattern.compile("[2-5]\\d\\d([ -].*)?", Pattern.DOTALL);
+    private static final int COMPLETION_CLASS = 2;
+    private static final int INTERMEDIATE_CLASS = 3;
+    private static final SSLSocketFactory TLS = createTlsFactory();
 
-    /** @param text all lines, with their codes */
-    record Reply(int code, String text) {
-        boolean isPositive() {
-            return code < 400;
-        }
+    /** The relay has answered 4xx or 5xx, or lacks what the mail needs. It certainly has not accepted the mail. */
+    static final class RefusalException extends IOException {
+        private static final long serialVersionUID = 1;
 
-        /** 530 asks for TLS or a login, which says nothing about the mail. */
-        boolean isPermanentFailure() {
-            return code >= 500 && code != 530;
+        final boolean isPermanent;
+
+        RefusalException(String message, boolean isPermanent) {
+            super(message);
+            this.isPermanent = isPermanent;
         }
     }
 
-    private final Socket socket = new Socket();
-    private final InputStream input;
-    private final OutputStream output;
-    private final String extensions;
-    private byte previousByte;
+    /**
+     * The parameters of a transaction.
+     *
+     * @param needsUtf8 whether the addresses or the header need RFC 6531
+     * @param isReply whether the mail is an automatic reply, which must cause no notification (RFC 5230 5.1)
+     */
+    record Transaction(String sender, String recipient, long sizeBytes, boolean needsUtf8, boolean isReply) {}
 
-    /** Connects and greets the relay. */
-    RelayConnection(NodeAddress address) throws IOException {
+    private final Socket socket = new Socket();
+    private final Map<String, String> parametersByExtension = new HashMap<>();
+    private InputStream input = InputStream.nullInputStream();
+    private OutputStream output = OutputStream.nullOutputStream();
+    private int transactionCount;
+    private boolean needsReset;
+
+    /** False from the relay's 354 or 421 until the next answer to a final dot. */
+    private boolean acceptsCommands = true;
+
+    /**
+     * Connects and greets the relay.
+     *
+     * @param usesTls whether to use STARTTLS if the relay offers it
+     * @throws SSLHandshakeException if the negotiation of TLS fails
+     */
+    RelayConnection(NodeAddress address, boolean usesTls) throws IOException {
         try {
             socket.connect(new InetSocketAddress(address.host(), address.port()), (int) CONNECT_TIMEOUT.toMillis());
             socket.setTcpNoDelay(true);
-            input = new BufferedInputStream(socket.getInputStream());
-            output = socket.getOutputStream();
-            requirePositive(readReply(COMMAND_TIMEOUT));
-            InetAddress local = socket.getLocalAddress();
-            String name = (local instanceof Inet6Address ? "[IPv6:" : "[") + local.getHostAddress() + "]";
-            Reply greeting = sendCommand("EHLO " + name);
-            extensions = requirePositive(greeting.isPermanentFailure() ? sendCommand("HELO " + name) : greeting)
-                    .text()
-                    .toUpperCase(Locale.ROOT);
+            openStreams(socket);
+            readReply(COMPLETION_CLASS, COMMAND_TIMEOUT);
+            sendGreeting();
+            if (usesTls && hasExtension("STARTTLS")) {
+                startTls(address);
+                sendGreeting();
+            }
         } catch (IOException e) {
             close();
             throw e;
         }
     }
 
-    /** Sends the envelope and DATA. After a negative reply, the caller must {@link #resetTransaction}. */
-    Reply beginTransaction(String sender, String recipient) throws IOException {
-        String parameters = extensions.contains("8BITMIME") ? " BODY=8BITMIME" : "";
-        if (extensions.contains("SMTPUTF8") && !US_ASCII.newEncoder().canEncode(sender + recipient)) {
-            parameters += " SMTPUTF8";
+    /** Opportunistic TLS (RFC 7435) checks no certificate, because the alternative to a self-signed one is clear text. */
+    private static SSLSocketFactory createTlsFactory() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK has no TLS", e);
         }
-        Reply reply = sendCommand("MAIL FROM:<" + sender + ">" + parameters);
-        if (reply.isPositive()) {
-            reply = sendCommand("RCPT TO:<" + recipient + ">");
-        }
-        previousByte = '\n';
-        return reply.isPositive() ? sendCommand("DATA") : reply;
     }
 
-    void resetTransaction() throws IOException {
-        requirePositive(sendCommand("RSET"));
+    private void openStreams(Socket source) throws IOException {
+        input = new BufferedInputStream(source.getInputStream());
+        output = source.getOutputStream();
     }
 
-    /** Sends a part of the email. Each bare CR or LF becomes CRLF, so that no relay can find an early end of the data. */
-    void writeData(byte[] data) throws IOException {
-        ByteBuffer encoded = ByteBuffer.allocate(2 * data.length);
-        for (byte next : data) {
-            if (next == '\r' || (next == '\n' && previousByte != '\r')) {
-                encoded.put(CRLF);
-            } else if (next != '\n') {
-                (next == '.' && isAtLineStart() ? encoded.put(next) : encoded).put(next);
+    private void sendGreeting() throws IOException {
+        InetAddress local = socket.getLocalAddress();
+        // An address literal has no IPv6 zone.
+        String name = (local instanceof Inet6Address ? "[IPv6:" : "[")
+                + local.getHostAddress().replaceFirst("%.*", "") + "]";
+        parametersByExtension.clear();
+        try {
+            sendCommand("EHLO " + name).stream()
+                    .skip(1)
+                    .map(line -> (line.substring(Math.min(4, line.length())) + " ").split(" ", 2))
+                    .forEach(words -> parametersByExtension.put(words[0].toUpperCase(Locale.ROOT), words[1].strip()));
+        } catch (RefusalException e) {
+            if (!e.isPermanent) {
+                throw e;
             }
-            previousByte = next;
+            sendCommand("HELO " + name);
         }
-        writeBytes(Arrays.copyOf(encoded.array(), encoded.position()));
     }
 
-    /** Sends the final dot. From then on, the relay may have the mail. */
-    Reply endTransaction() throws IOException {
-        writeBytes((isAtLineStart() ? ".\r\n" : "\r\n.\r\n").getBytes(US_ASCII));
-        return readReply(ANSWER_TIMEOUT);
+    /** New streams drop any clear text that followed the relay's 220. */
+    private void startTls(NodeAddress address) throws SSLHandshakeException {
+        CompletableFuture<Boolean> timer = startTimer(HANDSHAKE_TIMEOUT);
+        try {
+            sendCommand("STARTTLS");
+            SSLSocket encrypted = (SSLSocket) TLS.createSocket(socket, address.host(), address.port(), true);
+            encrypted.startHandshake();
+            openStreams(encrypted);
+        } catch (IOException e) {
+            throw new SSLHandshakeException(e.toString(), e);
+        } finally {
+            timer.complete(true);
+        }
     }
 
-    /** Ends a connection that has no open transaction. */
+    /** @param keyword in upper case */
+    boolean hasExtension(String keyword) {
+        return parametersByExtension.containsKey(keyword);
+    }
+
+    /** Returns whether another transaction may follow. */
+    boolean isReusable() {
+        return acceptsCommands && transactionCount < MAX_TRANSACTION_COUNT;
+    }
+
+    /** Sends the envelope and DATA. */
+    void beginTransaction(Transaction transaction) throws IOException {
+        String parameters = formatMailParameters(transaction);
+        if (needsReset) {
+            resetTransaction();
+        }
+        transactionCount++;
+        needsReset = true;
+        sendCommand("MAIL FROM:<" + transaction.sender() + ">" + parameters);
+        sendCommand("RCPT TO:<" + transaction.recipient() + ">"
+                + (transaction.isReply() && hasExtension("DSN") ? " NOTIFY=NEVER" : ""));
+        writeBytes("DATA\r\n".getBytes(US_ASCII));
+        readReply(INTERMEDIATE_CLASS, DATA_TIMEOUT);
+        acceptsCommands = false;
+    }
+
+    private String formatMailParameters(Transaction transaction) throws RefusalException {
+        String sizeLimit = parametersByExtension.getOrDefault("SIZE", "");
+        if (sizeLimit.matches("[1-9]\\d{0,17}") && transaction.sizeBytes() > Long.parseLong(sizeLimit)) {
+            throw new RefusalException(
+                    "its " + transaction.sizeBytes() + " bytes exceed the relay's SIZE of " + sizeLimit, true);
+        }
+        if (transaction.needsUtf8() && !hasExtension("SMTPUTF8")) {
+            throw new RefusalException("it needs SMTPUTF8, which the relay does not offer", true);
+        }
+        if ((transaction.sender() + transaction.recipient()).chars().anyMatch(Character::isISOControl)) {
+            throw new RefusalException("an address contains a control character", true);
+        }
+        return (hasExtension("SIZE") ? " SIZE=" + transaction.sizeBytes() : "")
+                + (hasExtension("8BITMIME") ? " BODY=8BITMIME" : "")
+                + (transaction.needsUtf8() ? " SMTPUTF8" : "");
+    }
+
+    /** A refusal of RSET says nothing about the next mail. */
+    private void resetTransaction() throws IOException {
+        try {
+            sendCommand("RSET");
+        } catch (RefusalException e) {
+            throw new ProtocolException("RSET has failed: " + e.getMessage());
+        }
+    }
+
+    /** Sends a part of the {@linkplain DataEncoder encoded} email. A relay may refuse it before the final dot. */
+    void writeData(byte[] encoded) throws IOException {
+        try {
+            writeBytes(encoded);
+        } catch (IOException e) {
+            readEarlyReply();
+        }
+        if (input.available() > 0) {
+            readEarlyReply();
+        }
+    }
+
+    private void readEarlyReply() throws IOException {
+        throw new ProtocolException(
+                "the relay answered before the end of the data: " + readReply(COMPLETION_CLASS, PENDING_REPLY_TIMEOUT));
+    }
+
+    /** Sends the final dot, and returns if the relay accepts the mail. After any exception but a refusal, it may have the mail. */
+    void endTransaction() throws IOException {
+        writeBytes(".\r\n".getBytes(US_ASCII));
+        // The answer can be a refusal that crossed the last data, after which the relay closes the connection.
+        readReply(COMPLETION_CLASS, ANSWER_TIMEOUT);
+        acceptsCommands = true;
+        needsReset = false;
+    }
+
+    /** Closes the connection, with QUIT if the relay is reading commands. */
     void quit() {
         try {
-            writeBytes("QUIT\r\n".getBytes(US_ASCII));
+            if (acceptsCommands) {
+                writeBytes("QUIT\r\n".getBytes(US_ASCII));
+                readReply(COMPLETION_CLASS, PENDING_REPLY_TIMEOUT);
+            }
         } catch (IOException _) {
             // The relay has closed the connection already.
         }
@@ -130,43 +256,61 @@ final class RelayConnection implements AutoCloseable {
         }
     }
 
-    private boolean isAtLineStart() {
-        return previousByte == '\r' || previousByte == '\n';
-    }
-
-    private Reply sendCommand(String command) throws IOException {
-        if (command.chars().anyMatch(character -> character == '\r' || character == '\n')) {
-            return new Reply(501, "501 The address contains a line break");
-        }
+    private List<String> sendCommand(String command) throws IOException {
         writeBytes((command + "\r\n").getBytes(UTF_8));
-        return readReply(COMMAND_TIMEOUT);
+        return readReply(COMPLETION_CLASS, COMMAND_TIMEOUT);
     }
 
     private void writeBytes(byte[] bytes) throws IOException {
-        CompletableFuture<Boolean> timer = startTimer(COMMAND_TIMEOUT);
-        output.write(bytes);
-        timer.complete(true);
+        CompletableFuture<Boolean> timer = startTimer(BLOCK_TIMEOUT);
+        try {
+            output.write(bytes);
+        } finally {
+            timer.complete(true);
+        }
     }
 
-    private Reply readReply(Duration timeout) throws IOException {
+    /** Returns the lines of a reply whose first digit is {@code expectedClass}, and throws for any other. */
+    private List<String> readReply(int expectedClass, Duration timeout) throws IOException {
         CompletableFuture<Boolean> timer = startTimer(timeout);
-        StringBuilder text = new StringBuilder();
-        for (int lineStart = 0; text.length() < MAX_REPLY_BYTES; ) {
+        List<String> lines;
+        try {
+            lines = readLines();
+        } finally {
+            timer.complete(true);
+        }
+        int code = Integer.parseInt(lines.getLast(), 0, 3, 10);
+        if (code / 100 == expectedClass) {
+            return lines;
+        }
+        String message = "the relay answered " + String.join(" ", lines);
+        acceptsCommands &= code != 421;
+        // 530 asks for TLS or a login, which says nothing about the mail.
+        throw code >= 400 ? new RefusalException(message, code >= 500 && code != 530) : new ProtocolException(message);
+    }
+
+    private List<String> readLines() throws IOException {
+        List<String> lines = new ArrayList<>();
+        StringBuilder line = new StringBuilder();
+        for (int sizeBytes = 0; sizeBytes < MAX_REPLY_BYTES; sizeBytes++) {
             int next = input.read();
             if (next < 0) {
                 throw new EOFException("the relay has closed the connection");
             }
-            if (next == '\n'
-                    && LAST_REPLY_LINE.matcher(text.substring(lineStart)).matches()) {
-                timer.complete(true);
-                return new Reply(
-                        Integer.parseInt(text, lineStart, lineStart + 3, 10),
-                        text.toString().strip());
+            line.append(next < ' ' ? ' ' : (char) next);
+            if (next == '\n') {
+                String text = line.toString().stripTrailing();
+                if (!REPLY_LINE.matcher(text).matches()) {
+                    throw new ProtocolException("the relay sent no SMTP reply: " + text);
+                }
+                lines.add(text);
+                if (!text.startsWith("-", 3)) {
+                    return lines;
+                }
+                line.setLength(0);
             }
-            text.append(next < ' ' ? ' ' : (char) next);
-            lineStart = next == '\n' ? text.length() : lineStart;
         }
-        throw new IOException("the relay's reply exceeds " + MAX_REPLY_BYTES + " bytes");
+        throw new ProtocolException("the relay's reply exceeds " + MAX_REPLY_BYTES + " bytes");
     }
 
     /** Closes the socket after {@code timeout}, unless the result is completed first. */
@@ -178,12 +322,5 @@ final class RelayConnection implements AutoCloseable {
             return false;
         });
         return timer;
-    }
-
-    private static Reply requirePositive(Reply reply) throws IOException {
-        if (!reply.isPositive()) {
-            throw new IOException("the relay answered " + reply.text());
-        }
-        return reply;
     }
 }

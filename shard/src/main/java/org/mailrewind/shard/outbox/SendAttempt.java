@@ -1,34 +1,27 @@
 package org.mailrewind.shard.outbox;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.mailrewind.client.EmailUploader;
-import org.mailrewind.client.MailboxClient;
-import org.mailrewind.client.RefusedException;
-import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.OutboxEvent;
-import org.mailrewind.client.proto.UpdateOutbox;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.proto.OutboxEntry;
+import org.mailrewind.model.NamedAddress;
 import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.OutgoingMail;
+import org.mailrewind.shard.outbox.RelayConnection.RefusalException;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.store.EmailTable;
-import org.mailrewind.store.StoredAccount;
-import org.mailrewind.store.StoredEmail;
-import org.mailrewind.store.body.Verification;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,88 +34,113 @@ final class SendAttempt {
     static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(4);
-    private static final Duration REPORT_RETRY_DELAY = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(SendAttempt.class);
 
     private final ShardAccess replica;
-    private final MailboxClient client;
     private final MailboxId mailboxId;
-    private final String address;
-    private final OutboxEntry entry;
-    private final long attemptId = ThreadLocalRandom.current().nextLong() | 1;
+    private final EntryClient events;
+    private final OutgoingMail mail;
     private volatile boolean isWaitingForAnswer;
+    private CompletableFuture<Void> report = CompletableFuture.completedFuture(null);
 
-    SendAttempt(ShardAccess replica, MailboxClient client, StoredAccount account, OutboxEntry entry) {
+    SendAttempt(ShardAccess replica, MailboxId mailboxId, EntryClient events) {
         this.replica = replica;
-        this.client = client;
-        this.mailboxId = account.id();
-        this.address = account.address();
-        this.entry = entry;
+        this.mailboxId = mailboxId;
+        this.events = events;
+        mail = events.entry.getMail();
+    }
+
+    /** Returns what completes once the shard has logged the result of {@link #sendMail}. */
+    CompletableFuture<Void> getReport() {
+        return report;
     }
 
     /** After an exception, the caller must close {@code connection}, which aborts an open transaction. */
-    void sendMail(RelayConnection connection) throws IOException, InterruptedException {
-        OutgoingMail mail = entry.getMail();
+    void sendMail(RelayConnection connection) throws IOException {
         if (mail.getAliasCandidatesCount() > 0
                 && mail.getAliasCandidatesList().stream().noneMatch(this::isOwnAlias)) {
-            reportResult(OutboxEvent.OUTBOX_EVENT_REFUSED);
+            report = events.reportResult(OutboxEvent.OUTBOX_EVENT_REFUSED, false);
             return;
         }
-        RelayConnection.Reply reply =
-                connection.beginTransaction(mail.getSender(), mail.getAction().getRecipient());
-        if (!reply.isPositive()) {
-            if (classifyReply(reply) == OutboxEvent.OUTBOX_EVENT_REFUSED) {
-                reportResult(OutboxEvent.OUTBOX_EVENT_REFUSED);
-            }
-            connection.resetTransaction();
-            return;
-        }
-        writeEmail(connection);
-        OutboxEvent result = OutboxEvent.OUTBOX_EVENT_DEFERRED;
+        DataEncoder encoder = new DataEncoder();
         try {
-            long startNanos = System.nanoTime();
-            // After a pause of this process, another attempt may have taken the claim over.
-            if (!sendEvent(OutboxEvent.OUTBOX_EVENT_CLAIM).join().getIsClaimed()
-                    || System.nanoTime() - startNanos > RENEWAL_INTERVAL.toNanos()) {
-                throw new IOException("the entry has changed or its claim has expired");
+            transmitData(connection, encoder);
+        } catch (RefusalException refusal) {
+            if (classifyRefusal(refusal) == OutboxEvent.OUTBOX_EVENT_REFUSED) {
+                report = events.reportResult(OutboxEvent.OUTBOX_EVENT_REFUSED, false);
             }
-            result = OutboxEvent.OUTBOX_EVENT_ANSWER_LOST;
+            return;
+        }
+        claimEntry();
+        OutboxEvent result = OutboxEvent.OUTBOX_EVENT_ANSWER_LOST;
+        try {
             isWaitingForAnswer = true;
             scheduleRenewal();
-            result = classifyReply(connection.endTransaction());
+            connection.endTransaction();
+            result = OutboxEvent.OUTBOX_EVENT_SENT;
+        } catch (RefusalException refusal) {
+            result = classifyRefusal(refusal);
         } finally {
             isWaitingForAnswer = false;
-            reportResult(result);
+            report = events.reportResult(
+                    result, result == OutboxEvent.OUTBOX_EVENT_SENT && isForward() && encoder.hasReplacedByte());
         }
     }
 
-    private OutboxEvent classifyReply(RelayConnection.Reply reply) {
-        if (reply.isPositive()) {
-            return OutboxEvent.OUTBOX_EVENT_SENT;
+    /** Sends everything but the final dot. */
+    private void transmitData(RelayConnection connection, DataEncoder encoder) throws IOException {
+        boolean allowsEightBit = connection.hasExtension("8BITMIME") || connection.hasExtension("SMTPUTF8");
+        EmailId emailId = new EmailId(events.entry.getEmailId());
+        OutgoingContent content = isForward()
+                ? OutgoingContent.createForward(events.address, emailId, this::readEmails)
+                : OutgoingContent.createReply(OutgoingEmails.composeReply(
+                        events.address,
+                        events.entry,
+                        readEmails(emails -> emails.readHeader(emailId)),
+                        allowsEightBit));
+        // RFC 6152 3 allows a conversion instead, but that would break the email's signatures.
+        if (!allowsEightBit && content.hasEightBitData()) {
+            throw new RefusalException("it needs 8BITMIME, which the relay does not offer", true);
         }
+        String sender = NamedAddress.encodeDomain(mail.getSender());
+        String recipient = NamedAddress.encodeDomain(mail.getAction().getRecipient());
+        boolean needsUtf8 = content.hasUtf8Header() || !US_ASCII.newEncoder().canEncode(sender + recipient);
+        connection.beginTransaction(
+                new RelayConnection.Transaction(sender, recipient, content.sizeBytes(), needsUtf8, !isForward()));
+        for (int index = 0; index < content.partCount(); index++) {
+            connection.writeData(encoder.encodePart(content.readPart().apply(index)));
+        }
+        connection.writeData(encoder.encodeEnd());
+    }
+
+    private void claimEntry() throws IOException {
+        long startNanos = System.nanoTime();
+        CompletableFuture<MailboxResponse> claim = events.sendEvent(OutboxEvent.OUTBOX_EVENT_CLAIM, false);
+        boolean isClaimed = claim.handle((response, _) -> response != null && response.getIsClaimed())
+                .completeOnTimeout(false, RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        // After a pause of this process, another attempt may have taken the claim over.
+        if (!isClaimed || System.nanoTime() - startNanos > RENEWAL_INTERVAL.toNanos()) {
+            // A claim that this does not release expires.
+            report = claim.handle((_, _) -> OutboxEvent.OUTBOX_EVENT_DEFERRED)
+                    .thenCompose(event -> events.sendEvent(event, false))
+                    .handle((_, _) -> null);
+            throw new IOException("the entry has changed, or its shard has not confirmed the claim in time");
+        }
+    }
+
+    private OutboxEvent classifyRefusal(RefusalException refusal) {
         LOG.info(
-                "The relay did not accept the mail of {} to {}: {}",
-                address,
-                entry.getMail().getAction().getRecipient(),
-                reply.text());
-        return reply.isPermanentFailure() ? OutboxEvent.OUTBOX_EVENT_REFUSED : OutboxEvent.OUTBOX_EVENT_DEFERRED;
+                "The mail of {} to {} is {}: {}",
+                events.address,
+                mail.getAction().getRecipient(),
+                refusal.isPermanent ? "refused" : "deferred",
+                refusal.getMessage());
+        return refusal.isPermanent ? OutboxEvent.OUTBOX_EVENT_REFUSED : OutboxEvent.OUTBOX_EVENT_DEFERRED;
     }
 
-    private void writeEmail(RelayConnection connection) throws IOException {
-        EmailId emailId = new EmailId(entry.getEmailId());
-        if (entry.getMail().getAction().getKind() != OutgoingKind.OUTGOING_KIND_FORWARD) {
-            connection.writeData(
-                    OutgoingEmails.composeReply(address, entry, readEmails(emails -> emails.readHeader(emailId))));
-            return;
-        }
-        StoredEmail email = readEmails(emails -> emails.get(emailId));
-        for (int offset = 0; offset < email.sizeBytes(); offset += EmailUploader.CHUNK_SIZE_BYTES) {
-            int start = offset;
-            int end = Math.min(email.sizeBytes(), start + EmailUploader.CHUNK_SIZE_BYTES);
-            byte[] chunk = readEmails(emails -> emails.read(emailId, email, start, end, Verification.REQUIRED)
-                    .toByteArray());
-            connection.writeData(start == 0 ? OutgoingEmails.composeForwardStart(address, chunk) : chunk);
-        }
+    private boolean isForward() {
+        return mail.getAction().getKind() == OutgoingKind.OUTGOING_KIND_FORWARD;
     }
 
     /** No view stays open while the relay is slow. */
@@ -145,9 +163,9 @@ final class SendAttempt {
                 .setGetAccount(GetAccount.getDefaultInstance())
                 .build();
         try {
-            return client.call(request).join().getAccount().getAddress().equals(address);
+            return events.client.call(request).join().getAccount().getAddress().equals(events.address);
         } catch (CompletionException e) {
-            if (isMissingMailbox(e)) {
+            if (EntryClient.isMissingMailbox(e)) {
                 return false;
             }
             throw e;
@@ -158,41 +176,9 @@ final class SendAttempt {
         CompletableFuture.delayedExecutor(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
                 .execute(() -> {
                     if (isWaitingForAnswer) {
-                        sendEvent(OutboxEvent.OUTBOX_EVENT_CLAIM);
+                        var _ = events.sendEvent(OutboxEvent.OUTBOX_EVENT_CLAIM, false);
                         scheduleRenewal();
                     }
                 });
-    }
-
-    /** Retries without a limit, because the mail is sent again if the shard does not learn the result. */
-    private void reportResult(OutboxEvent result) throws InterruptedException {
-        while (true) {
-            try {
-                sendEvent(result).get();
-                return;
-            } catch (ExecutionException e) {
-                if (isMissingMailbox(e)) {
-                    return;
-                }
-                Thread.sleep(REPORT_RETRY_DELAY);
-            }
-        }
-    }
-
-    private CompletableFuture<MailboxResponse> sendEvent(OutboxEvent event) {
-        return client.call(MailboxRequest.newBuilder()
-                .setAddress(address)
-                .setUpdateOutbox(UpdateOutbox.newBuilder()
-                        .setEmailId(entry.getEmailId())
-                        .setAction(entry.getMail().getAction())
-                        .setAttemptId(attemptId)
-                        .setClaimCount(entry.getClaimCount())
-                        .setEvent(event))
-                .build());
-    }
-
-    private static boolean isMissingMailbox(Exception failure) {
-        return failure.getCause() instanceof RefusedException refusal
-                && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX;
     }
 }

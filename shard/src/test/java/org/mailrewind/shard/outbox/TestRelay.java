@@ -14,6 +14,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
 
 /** An SMTP server on the loopback address that records the mail that it accepts. */
@@ -23,7 +27,18 @@ public final class TestRelay implements AutoCloseable {
 
     public final List<Mail> acceptedMail = new CopyOnWriteArrayList<>();
     public volatile String greeting = "220 ready";
+    public volatile List<String> extensions = List.of("8BITMIME");
     public volatile String recipientReply = "250 ok";
+    public volatile String dataReply = "354 continue";
+
+    /** If not empty, the relay sends it right after {@link #dataReply} and closes the connection. */
+    public volatile String earlyReply = "";
+
+    /** Offers STARTTLS unless it is null. */
+    public volatile @Nullable SSLSocketFactory tls;
+
+    /** Each has the prefix {@code TLS} if it was encrypted. */
+    public final List<String> commands = new CopyOnWriteArrayList<>();
 
     /** Gives the answer to the final dot. An empty one accepts the mail and closes the connection. */
     public volatile Supplier<String> finalReply = () -> "250 queued";
@@ -42,23 +57,41 @@ public final class TestRelay implements AutoCloseable {
         Thread.startVirtualThread(() -> {
             try (Socket socket = server.accept()) {
                 acceptConnection();
-                serveSession(
-                        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)),
-                        socket.getOutputStream());
+                serveSession(socket, greeting + "\r\n");
             } catch (IOException _) {
                 // The client or the test has closed its socket.
             }
         });
     }
 
-    private void serveSession(BufferedReader input, OutputStream output) throws IOException {
+    private void serveSession(Socket socket, String firstReply) throws IOException {
+        BufferedReader input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        OutputStream output = socket.getOutputStream();
+        output.write(firstReply.getBytes(UTF_8));
+        SSLSocketFactory factory = socket instanceof SSLSocket ? null : tls;
         String sender = "";
         String recipient = "";
-        for (String reply = greeting; !reply.isEmpty(); ) {
-            output.write((reply + "\r\n").getBytes(UTF_8));
+        while (true) {
             String command = readLine(input);
-            reply = "250 ok";
-            if (command.startsWith("MAIL")) {
+            commands.add(socket instanceof SSLSocket ? "TLS " + command : command);
+            String reply = "250 ok";
+            if (command.startsWith("EHLO")) {
+                reply = "250-relay\r\n" + (factory == null ? "" : "250-STARTTLS\r\n")
+                        + extensions.stream()
+                                .map(line -> "250-" + line + "\r\n")
+                                .collect(Collectors.joining())
+                        + "250 HELP";
+            } else if (command.equals("STARTTLS") && factory != null) {
+                output.write("220 go ahead\r\n".getBytes(UTF_8));
+                serveSession(factory.createSocket(socket, null, true), "");
+            } else if (command.equals("DATA") && !(dataReply.startsWith("354") && earlyReply.isEmpty())) {
+                output.write((dataReply + "\r\n").getBytes(UTF_8));
+                if (earlyReply.isEmpty()) {
+                    continue;
+                }
+                output.write((earlyReply + "\r\n").getBytes(UTF_8));
+                return;
+            } else if (command.startsWith("MAIL")) {
                 sender = command.replaceAll(".*<|>.*", "");
             } else if (command.startsWith("RCPT")) {
                 recipient = command.replaceAll(".*<|>.*", "");
@@ -74,6 +107,10 @@ public final class TestRelay implements AutoCloseable {
                     acceptedMail.add(new Mail(sender, recipient, data.toString()));
                 }
             }
+            if (reply.isEmpty()) {
+                return;
+            }
+            output.write((reply + "\r\n").getBytes(UTF_8));
         }
     }
 

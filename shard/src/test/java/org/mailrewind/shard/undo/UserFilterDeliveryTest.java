@@ -48,7 +48,7 @@ class UserFilterDeliveryTest extends UserFilterFixture {
     @Test
     void forwardIsSentOnceDespiteRepeats() {
         activateScript(FORWARD);
-        deliverEmail("a", "Return-Path: <bob@example.net>", "X-Note: b\n.\r.c");
+        deliverEmail("a", "Return-Path: <bob@example.net>", "X-Note: b\n.\r\n.c");
         deliverEmail("a");
         sendQueuedMail();
         deliverEmail("a");
@@ -69,8 +69,11 @@ class UserFilterDeliveryTest extends UserFilterFixture {
         deliverEmail("b", "Delivered-To: ann@example.org", "Delivered-To: ann@example.org");
         deliverEmail("c", "Received: x\r\n".repeat(50) + "Received: x");
         deliverEmail("d", "Delivered-To: ann@example.org", "X-Sieve-Redirected-From: other@example.org");
-        assertThat(listMessages()).containsExactly("INBOX: a", "INBOX: b", "INBOX: c");
-        assertThat(sendQueuedMail()).containsExactly("home@example.com: d");
+        String hop = "Delivered-To: ann@example.org\r\nReceived: x";
+        deliverEmail("e", hop, hop);
+        deliverEmail("f", hop, hop, hop);
+        assertThat(listMessages()).containsExactly("INBOX: a", "INBOX: b", "INBOX: c", "INBOX: f");
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: d", "home@example.com: e");
     }
 
     @Test
@@ -175,5 +178,19 @@ class UserFilterDeliveryTest extends UserFilterFixture {
         assertThat(sendQueuedMail()).containsExactly("bob@example.net: Rejected: a", "home@example.com: b");
         assertThat(relay.acceptedMail.getLast().data()).contains("No thanks", "report-type=disposition-notification");
         assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void scriptRunsOnMailWhoseSiteFolderIsMissing() {
+        activateFilter("fileinto \"Lists\";");
+        activateScript("redirect :copy \"home@example.com\"; fileinto \"Archive\";");
+        deliverEmail("a");
+        call(Requests.createFolder("Lists").setClientAddress(HIJACKER));
+        deliverEmail("b");
+        assertThat(listMessages()).containsExactly("Archive: a", "Lists: b");
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: a");
+
+        runUndo(cancelHijacker());
+        assertThat(listMessages()).containsExactly("Archive: a", "Archive: b");
     }
 }

@@ -1,0 +1,79 @@
+package org.mailrewind.shard.outbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.mailrewind.client.EmailUploader;
+import org.mailrewind.mime.HeaderBlock;
+import org.mailrewind.mime.HeaderCursor;
+import org.mailrewind.mime.HeaderField;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.NamedAddress;
+import org.mailrewind.shard.filter.OutgoingPolicy;
+import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.StoredEmail;
+import org.mailrewind.store.body.Verification;
+
+/**
+ * The bytes of one outgoing email.
+ *
+ * @param hasUtf8Header whether the header needs SMTPUTF8
+ */
+record OutgoingContent(long sizeBytes, boolean hasUtf8Header, int partCount, IntFunction<byte[]> readPart) {
+    /** In the field that this system added (RFC 6531 4.3). */
+    private static final Pattern UTF8_PROTOCOL = Pattern.compile("\\(Mailrewind\\) with UTF8");
+
+    /** Runs a function on a current view of the mailbox's emails. */
+    interface EmailAccess {
+        <T> T readEmails(Function<EmailTable, T> reader);
+    }
+
+    static OutgoingContent createReply(byte[] email) {
+        return new OutgoingContent(
+                email.length, !isAscii(email, HeaderBlock.findEnd(ByteBuffer.wrap(email))), 1, _ -> email);
+    }
+
+    /**
+     * Like any relay, a forward asks for SMTPUTF8 only if its sender did. Otherwise a later server without that extension would
+     * bounce the 8-bit headers of older programs.
+     */
+    static OutgoingContent createForward(String address, EmailId emailId, EmailAccess access) {
+        StoredEmail email = access.readEmails(emails -> emails.get(emailId));
+        byte[] header = access.readEmails(emails -> emails.readHeader(emailId));
+        HeaderField received = HeaderBlock.of(header).findFirst("Received");
+        // Only the final delivery adds a Return-Path (RFC 5321 4.4).
+        HeaderCursor cursor = HeaderBlock.of(header).openCursor();
+        int offset = cursor.advance() && cursor.hasName("Return-Path") ? cursor.getEndOffset() : 0;
+        byte[] prefix =
+                (OutgoingPolicy.FORWARDER_FIELD + ": " + NamedAddress.encodeDomain(address) + "\r\n").getBytes(UTF_8);
+        int chunkBytes = EmailUploader.CHUNK_SIZE_BYTES;
+        return new OutgoingContent(
+                (long) prefix.length + email.sizeBytes() - offset,
+                received != null
+                        && UTF8_PROTOCOL.matcher(received.getValue()).find()
+                        && !isAscii(header, header.length),
+                1 + Math.ceilDiv(email.sizeBytes(), chunkBytes),
+                index -> {
+                    if (index == 0) {
+                        return prefix;
+                    }
+                    int start = Math.max(offset, (index - 1) * chunkBytes);
+                    int end = Math.max(start, Math.min(email.sizeBytes(), index * chunkBytes));
+                    return access.readEmails(emails -> emails.read(emailId, email, start, end, Verification.REQUIRED)
+                            .toByteArray());
+                });
+    }
+
+    /** Reads all parts. */
+    boolean hasEightBitData() {
+        return IntStream.range(0, partCount).mapToObj(readPart).anyMatch(part -> !isAscii(part, part.length));
+    }
+
+    private static boolean isAscii(byte[] bytes, int length) {
+        return IntStream.range(0, length).allMatch(index -> bytes[index] >= 0);
+    }
+}

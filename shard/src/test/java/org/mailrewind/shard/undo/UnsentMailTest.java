@@ -1,0 +1,186 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.outbox.OutboxService;
+import org.mailrewind.shard.recovery.KeptData;
+import org.mailrewind.store.ShardView;
+
+/** An email whose forward or rejection is not sent goes to INBOX, exactly if the timeline in force has no other copy. */
+class UnsentMailTest extends UserFilterFixture {
+    private static final String COPY_AND_FLAG =
+            "require \"imap4flags\"; fileinto :copy \"Archive\"; addflag \"$Phishing\";";
+
+    @ParameterizedTest
+    @ValueSource(strings = {FORWARD, FORWARD + " redirect \"work@example.com\";", "reject \"no\";"})
+    void refusalRestoresTheSiteFiltersInboxTarget(String commands) {
+        activateFilter(COPY_AND_FLAG);
+        activateScript(commands);
+        deliverEmail("a");
+        refuseQueuedMail();
+
+        assertThat(listMessages()).containsExactly("Archive: a", "INBOX: a");
+        assertThat(listInboxKeywords()).containsExactly("$Phishing");
+        assertThat(runUndo(createFilterRepair(COPY_AND_FLAG)).getMailboxesChanged())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FORWARD, "redirect :copy \"home@example.com\";"})
+    void repairDiscardsAnEmailWhoseForwardWasRefused(String commands) {
+        activateScript(commands);
+        deliverEmail("phishing");
+        refuseQueuedMail();
+
+        runUndo(createFilterRepair("discard;"));
+        assertThat(listMessages()).isEmpty();
+        revertLastUndo();
+        assertThat(listMessages()).containsExactly("INBOX: phishing");
+    }
+
+    @Test
+    void refusalFollowsTheTimelineInForce() {
+        activateScript(FORWARD);
+        hijackScript("redirect :copy \"home@example.com\";");
+        deliverEmail("a");
+        runUndo(createFilterRepair(COPY_AND_FLAG).addCancelledClients(HIJACKER));
+        assertThat(listMessages()).containsExactly("Archive: a");
+
+        refuseQueuedMail();
+        assertThat(listMessages()).containsExactly("Archive: a", "INBOX: a");
+        assertThat(listInboxKeywords()).containsExactly("$Phishing");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    @Test
+    void repeatInTrashIsNoKeptCopy() {
+        activateFilter("if duplicate { fileinto \"Trash\"; }");
+        activateScript(FORWARD);
+        deliverEmail("a", "Message-ID: <1@x>");
+        deliverEmail("a", "Message-ID: <1@x>");
+        refuseQueuedMail();
+        assertThat(listMessages()).containsExactly("INBOX: a", "Trash: a");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    @Test
+    void repeatOfADiscardedEmailSharesTheEarlierRefusal() {
+        activateScript(FORWARD);
+        deliverEmail("a");
+        refuseQueuedMail();
+        runUndo(createFilterRepair("discard;"));
+
+        deliverEmail("a");
+        assertThat(listMessages()).containsExactly("INBOX: a");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    @Test
+    void deletedMailboxHoldsItsMail() {
+        activateScript(FORWARD);
+        deliverEmail("held");
+        deleteMailbox();
+        shard.createMailbox("other@example.org", "", 0);
+        call(Requests.putScript("main", FORWARD, true).setAddress("other@example.org"));
+        call(Requests.deliver("other").setAddress("other@example.org"));
+        try (OutboxService outbox = startOutbox(Duration.ZERO)) {
+            waitUntil(() -> countQueuedMail() < 2 && outbox.getAge().isZero());
+        }
+        assertThat(relay.acceptedMail).hasSize(1);
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+        assertThat(sendQueuedMail()).contains("home@example.com: held");
+    }
+
+    @Test
+    void lossyGapEndsOnlyEarlierEntries() {
+        activateScript("if header :is \"Subject\" \"rejected\" { reject \"no\"; } else { " + FORWARD + " }");
+        deliverEmail("forwarded");
+        deliverEmail("rejected");
+        recoverShard();
+        deliverEmail("later");
+        try (var _ = startOutbox(Duration.ofHours(1))) {
+            waitUntil(() -> listMessages().size() == 2);
+        }
+
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: later");
+        assertThat(listMessages()).containsExactly("INBOX: forwarded", "INBOX: rejected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoThatWasOpenAtAGapForwardsOnlyLaterMail(boolean hasShardMissedUndo) {
+        activateFilter("discard;");
+        activateScript(FORWARD);
+        deliverEmail("earlier");
+        if (hasShardMissedUndo) {
+            directive.setCommitStartedMs(1);
+            recoverShard();
+        }
+        replayUndo(createFilterRepair("keep;"));
+        if (!hasShardMissedUndo) {
+            recoverShard();
+        }
+        deliverEmail("later");
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+        verifyUndo();
+
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: later");
+        assertThat(listMessages()).containsExactly("INBOX: earlier", "INBOX: later");
+        directive.clearCommitStartedMs();
+        revertLastUndo();
+        assertThat(revertLastUndo().getLateForwards()).isZero();
+    }
+
+    @Test
+    void discardedReplicaKeepsAQueuedForwardInInbox(@TempDir Path root) throws IOException {
+        activateScript("if header :is \"Subject\" \"spam\" { discard; } else { " + FORWARD + " }");
+        deliverEmail("a");
+        deliverEmail("spam");
+        try (ShardView view = engine.context.openView()) {
+            new KeptData(root).keepMail(0, view, KeptData.LeaderHistory.UNKNOWN, 0);
+        }
+
+        try (Stream<Path> files = Files.walk(root)) {
+            assertThat(files.map(Path::getParent)
+                            .filter(directory -> directory.endsWith("cur"))
+                            .map(directory ->
+                                    directory.getParent().getFileName().toString()))
+                    .containsExactlyInAnyOrder(Requests.ADDRESS, Requests.ADDRESS + ".discarded");
+        }
+    }
+
+    private void refuseQueuedMail() {
+        relay.recipientReply = "550 unknown user";
+        assertThat(sendQueuedMail()).isEmpty();
+    }
+
+    private void recoverShard() {
+        shard.forceRecovery();
+        for (boolean isComplete : List.of(false, true)) {
+            call(ControlRequest.newBuilder().setCatchUp(CatchUp.newBuilder().setIsComplete(isComplete)));
+        }
+    }
+
+    private List<String> listInboxKeywords() {
+        return readMailbox(Requests.ADDRESS, mailbox -> mailbox.listMessages("INBOX")).stream()
+                .flatMap(message -> message.flags().getKeywordsList().stream())
+                .filter(keyword -> !keyword.equals("$UndoNotice"))
+                .toList();
+    }
+}
