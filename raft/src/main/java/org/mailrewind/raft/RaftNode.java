@@ -92,7 +92,7 @@ public interface RaftNode extends AutoCloseable {
 
     /**
      * Gives a group without data a checkpoint of {@code stateMachine}, as if {@code voters} had committed {@code entry}. Call it
-     * with the same state on each of them, before any starts the group. Blocks.
+     * with the same state on each of them, before any starts the group. It throws unless that checkpoint loads. Blocks.
      */
     default void seedGroup(String groupId, List<NodeAddress> voters, StateMachine<?, ?> stateMachine, LogPosition entry)
             throws IOException {
@@ -107,6 +107,14 @@ public interface RaftNode extends AutoCloseable {
      * ends the deferral.
      */
     default void setCheckpointsDeferred(boolean isDeferred) {}
+
+    /** From now on, low disk space removes no entry that a backup would normally have yet to upload. */
+    default void holdEntriesForBackup() {}
+
+    /** Returns the free disk space above the reserve, which is negative on a low disk. Blocks. */
+    default long measureAvailableBytes() {
+        return Long.MAX_VALUE;
+    }
 
     /** Returns the free disk space below which this node refuses {@link RaftGroup#proposeEssential}. */
     default long getMinFreeBytes() {

@@ -39,6 +39,9 @@ public final class CheckpointScheduler {
 
     private static final int DEFERRED_LOG_FACTOR = 2;
 
+    /** Covers the interval of a backup's uploads and a change of leader, so followers hold their entries too. */
+    private static final int BACKUP_HOLD_TICKS = Ticks.toTicks(Duration.ofSeconds(15));
+
     private final NodeContext context;
     private final GroupDirectory directory;
     private final PatchedNodeImpl node;
@@ -49,6 +52,11 @@ public final class CheckpointScheduler {
     private long ticksSinceCheckpoint;
     /** How long the log stays whole for a follower that needs the entries after the checkpoint that it downloads. */
     private long transferHoldTicks;
+
+    /** A ring with the commit index at each of the last ticks. The oldest is at {@link #oldestTickSlot}. */
+    private final long[] commitIndexes = new long[BACKUP_HOLD_TICKS];
+
+    private int oldestTickSlot;
 
     private long measuredCheckpointIndex;
     private volatile long checkpointBytes;
@@ -70,6 +78,8 @@ public final class CheckpointScheduler {
     /** Runs on the tick thread. {@code leadership} is null on a follower. */
     public void onTick(@Nullable Leadership leadership, boolean transferInProgress) {
         ticksSinceCheckpoint++;
+        commitIndexes[oldestTickSlot] = node.getCommitIndex();
+        oldestTickSlot = (oldestTickSlot + 1) % BACKUP_HOLD_TICKS;
         // The follower's backlog is proportional to the duration of the transfer, and so is its time to catch up.
         transferHoldTicks = Math.max(0, transferHoldTicks + (transferInProgress ? 1 : -1));
         long checkpointIndex = node.getCheckpointIndex();
@@ -84,7 +94,13 @@ public final class CheckpointScheduler {
         long limitBytes = context.settings().logBytes();
         long intervalTicks = Ticks.toTicks(context.settings().checkpointInterval());
         if (context.disk().isLow()) {
-            enforceLimits(checkpointIndex, 1, LOW_DISK_INTERVAL_TICKS);
+            long heldIndex = findFirstIndexHeldForBackup(checkpointIndex, limitBytes);
+            if (heldIndex > checkpointIndex) {
+                enforceLimits(checkpointIndex, 1, LOW_DISK_INTERVAL_TICKS);
+            } else {
+                // A further checkpoint would remove the held entries.
+                node.truncateLogPrefix(heldIndex);
+            }
         } else if (!followerLags && !transferInProgress) {
             enforceLimits(checkpointIndex, limitBytes, intervalTicks);
         } else if (!shouldHoldEntries(followerIndex, intervalTicks)) {
@@ -93,6 +109,15 @@ public final class CheckpointScheduler {
                     RaftSettings.LAGGING_LOG_FACTOR * limitBytes,
                     RaftSettings.LAGGING_LOG_FACTOR * intervalTicks);
         }
+    }
+
+    /** Returns more than {@code checkpointIndex} if the checkpoint includes no held entry. */
+    private long findFirstIndexHeldForBackup(long checkpointIndex, long limitBytes) {
+        return context.hasBackup().get()
+                ? Math.max(
+                        commitIndexes[oldestTickSlot] + 1,
+                        log.findFirstIndexYoungerThan(limitBytes, checkpointIndex + 1))
+                : Long.MAX_VALUE;
     }
 
     private void measureCheckpoint() {

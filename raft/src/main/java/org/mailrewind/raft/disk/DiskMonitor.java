@@ -42,7 +42,7 @@ public final class DiskMonitor {
     }
 
     /** Returns the current free space above the reserve and the unflushed bytes, which is negative on a low disk. */
-    long measureAvailableBytes() {
+    public long measureAvailableBytes() {
         return freeSpaceProbe.getAsLong() - unflushedBytesProbe.getAsLong() - reserveBytes;
     }
 

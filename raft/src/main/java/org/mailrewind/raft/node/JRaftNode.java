@@ -138,6 +138,7 @@ public final class JRaftNode implements RaftNode {
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(""),
                 new AtomicBoolean(),
+                new AtomicBoolean(),
                 registry);
         JRaftNode node = new JRaftNode(context, raftDirectory, log);
         NodeManager.getInstance()
@@ -367,6 +368,16 @@ public final class JRaftNode implements RaftNode {
     @Override
     public void setCheckpointsDeferred(boolean isDeferred) {
         context.defersCheckpoints().set(isDeferred);
+    }
+
+    @Override
+    public void holdEntriesForBackup() {
+        context.hasBackup().set(true);
+    }
+
+    @Override
+    public long measureAvailableBytes() {
+        return context.disk().measureAvailableBytes();
     }
 
     @Override

@@ -328,8 +328,20 @@ public record ReplicaStorage(StateMachine<?, ?> stateMachine, GroupLog log, Grou
 
     /** See {@link org.mailrewind.raft.RaftNode#seedGroup}. */
     public void seedReplica(List<NodeAddress> voters, LogPosition entry) throws IOException {
-        writeCheckpoint(directory.getCheckpointRoot(), entry, entry.index(), voters, Optional.empty());
+        // `entry` can be one of Raft's own, which no state applies. An in-memory state reports no index.
+        long appliedIndex = stateMachine.getAppliedIndex();
+        long commandIndex = appliedIndex == 0 ? entry.index() : appliedIndex;
+        writeCheckpoint(directory.getCheckpointRoot(), entry, commandIndex, voters, Optional.empty());
         DurableFiles.sync(directory.getCheckpointRoot());
+        verifyCheckpoint();
+        Path staging = directory.clearStagingDirectory();
+        directory.findLatestCheckpoint().orElseThrow().linkFilesInto(staging);
+        stateMachine.installCheckpoint(staging);
+        directory.clearStagingDirectory();
+        if (stateMachine.getAppliedIndex() != appliedIndex) {
+            throw new IOException("the restored checkpoint holds entries up to " + stateMachine.getAppliedIndex()
+                    + " instead of " + appliedIndex);
+        }
         log.reset(entry.index() + 1);
         log.storeVote(entry.term(), "");
     }

@@ -34,6 +34,7 @@ public record NodeContext(
         Map<String, List<NodeAddress>> hostsByGroup,
         AtomicReference<String> installationId,
         AtomicBoolean defersCheckpoints,
+        AtomicBoolean hasBackup,
         MeterRegistry registry) {
 
     public int getElectionTicks() {
