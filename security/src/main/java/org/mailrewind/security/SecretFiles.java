@@ -1,6 +1,7 @@
 package org.mailrewind.security;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -29,7 +30,12 @@ public final class SecretFiles {
 
     /** Reads a token without its byte order mark and surrounding white space. */
     public static String readToken(Path file) throws IOException {
-        String token = Files.readString(file).replace("\uFEFF", "").strip();
+        String token;
+        try {
+            token = Files.readString(file).replace("\uFEFF", "").strip();
+        } catch (CharacterCodingException e) {
+            throw new IOException(file + " is not UTF-8 text; save it in that encoding", e);
+        }
         if (token.length() < MIN_TOKEN_CHARS || !token.matches("\\p{Graph}+")) {
             throw new IOException(file + " must hold one word of at least " + MIN_TOKEN_CHARS
                     + " ASCII characters; create it with `mailrewind token create`");

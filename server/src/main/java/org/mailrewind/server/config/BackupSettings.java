@@ -44,6 +44,12 @@ public record BackupSettings(
         } else if (url.getAuthority() != null && credentialsFile == null) {
             throw new InvalidSettingException("credentials_file", "an s3:// URL needs this setting");
         }
+        if (!region.matches("[\\w.-]+")) {
+            throw new InvalidSettingException("region", "expected a name such as us-east-1");
+        }
+        if (url != null && url.getPath().contains("\0")) {
+            throw new InvalidSettingException("url", "a path cannot contain %00");
+        }
         if (endpoint != null
                 && (endpoint.getHost() == null
                         || !String.valueOf(endpoint.getScheme()).matches("https?"))) {

@@ -7,6 +7,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -205,7 +206,11 @@ public final class ConfigurationReader {
         } else if (type == NodeAddress.class) {
             return NodeAddress.parse(text);
         } else if (type == URI.class) {
-            return URI.create(text);
+            try {
+                return new URI(text);
+            } catch (URISyntaxException e) {
+                throw new IllegalArgumentException(e.getMessage() + "; in a URL, write a space as %20 and % as %25", e);
+            }
         } else if (type == IpNetwork.class) {
             return IpNetwork.parse(text);
         }
