@@ -34,12 +34,14 @@ import org.mailrewind.shard.ShardHost;
 public final class BackupService implements AutoCloseable {
     private static final Duration COPY_IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-    /** {@code directory} takes temporary files, and is on the file system of the shards. */
-    public record Options(EncryptedStore store, Duration retention, Path directory) {}
+    /** {@code directory} takes temporary files, and is on the file system of the shards. {@code lagFile} outlasts a restart. */
+    public record Options(EncryptedStore store, Duration retention, Path directory, Path lagFile) {}
 
     private final Options options;
     private final StorageAgent agent;
+    private final RaftNode raft;
     private final ShardHost shards;
+    private final ClusterRestore restore;
     private final UploadService uploads;
     private final Lock restoreLock = new ReentrantLock();
     private final Map<String, ShardCopy> copiesById = new ConcurrentHashMap<>();
@@ -51,12 +53,14 @@ public final class BackupService implements AutoCloseable {
             throws IOException {
         this.options = options;
         this.agent = agent;
+        this.raft = raft;
         this.shards = shards;
+        restore = new ClusterRestore(agent);
         FileUtils.deleteDirectory(options.directory().toFile());
         server.register(
                 NodeRestore.PREPARE,
                 new NodeRestore(options.store(), options.directory(), agent, raft, shards)::prepareReplicas);
-        uploads = new UploadService(options.store(), options.retention(), agent, raft);
+        uploads = new UploadService(options.store(), options.retention(), options.lagFile(), agent, raft);
         timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
     }
 
@@ -82,7 +86,7 @@ public final class BackupService implements AutoCloseable {
             throw new BackupException("a restore with other options is running; to end it, restart this node");
         }
         try {
-            return ClusterRestore.restoreCluster(selectBackup(id), timeMs, origin, agent, progress);
+            return restore.restoreCluster(selectBackup(id).withRetries(), timeMs, origin, progress);
         } finally {
             restoreLock.unlock();
         }
@@ -95,11 +99,12 @@ public final class BackupService implements AutoCloseable {
         copiesById.put(
                 id,
                 ShardCopy.downloadShard(
-                        selectBackup(backupId),
+                        selectBackup(backupId).withRetries(),
                         address,
                         timeMs,
                         options.directory().resolve(id),
                         shards,
+                        raft,
                         progress));
         return id;
     }

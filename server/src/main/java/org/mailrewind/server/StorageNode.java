@@ -26,6 +26,7 @@ import org.mailrewind.backup.store.DirectoryStore;
 import org.mailrewind.backup.store.EncryptedStore;
 import org.mailrewind.backup.store.ObjectStore;
 import org.mailrewind.backup.store.S3Store;
+import org.mailrewind.backup.store.TimeoutStore;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.node.ClusterClock;
@@ -65,6 +66,8 @@ import org.mailrewind.shard.undo.worker.UndoOptions;
 
 /** Assembles a storage node. Stopping a replica hands over its leadership, so the transport is closed last. */
 final class StorageNode {
+    private static final Duration BACKUP_DIRECTORY_TIMEOUT = Duration.ofMinutes(1);
+
     private StorageNode() {}
 
     static void start(NodeContext context) throws IOException {
@@ -131,7 +134,7 @@ final class StorageNode {
                         () -> Optional.ofNullable(backup.get())
                                 .map(BackupService::getLagSeconds)
                                 .orElse(Double.NaN))
-                .description("How far the backup of the groups that this node leads is behind; NaN without a backup")
+                .description("Age of the latest restorable instant that this node knows of; NaN without a backup")
                 .baseUnit("seconds")
                 .register(context.registry);
         undo.shareScans(
@@ -180,7 +183,7 @@ final class StorageNode {
         ObjectStore store;
         try {
             store = url.getAuthority() == null
-                    ? new DirectoryStore(Path.of(url))
+                    ? new TimeoutStore(new DirectoryStore(Path.of(url.getPath())), BACKUP_DIRECTORY_TIMEOUT)
                     : new S3Store(
                             url, backup.endpoint(), backup.region(), Objects.requireNonNull(backup.credentialsFile()));
         } catch (BackupException e) {
@@ -189,7 +192,8 @@ final class StorageNode {
         return Optional.of(new BackupService.Options(
                 new EncryptedStore(store, secret),
                 backup.retention(),
-                configuration.dataDirectory().resolve("backup-downloads")));
+                configuration.dataDirectory().resolve("backup-downloads"),
+                configuration.dataDirectory().resolve("backup-end")));
     }
 
     private static RaftSettings createRaftSettings(NodeConfiguration configuration) {

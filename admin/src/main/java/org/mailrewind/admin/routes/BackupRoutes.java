@@ -67,10 +67,11 @@ public final class BackupRoutes {
         try {
             ClusterBackup backup = getService().selectBackup(from);
             boolean isOwn = backup.id().equals(agent.getTopology().getInstallationId());
-            List<TimeRange> ranges = isOwn && (backup.id().isEmpty() || !backup.hasDescriptor())
-                    ? List.of()
-                    : backup.listRestorableRanges(
-                            () -> isOwn ? backend.getTimeMs() + Commands.MAX_CLOCK_SKEW_MS : Long.MAX_VALUE);
+            List<TimeRange> ranges =
+                    isOwn && (backup.id().isEmpty() || backup.findDescriptor().isEmpty())
+                            ? List.of()
+                            : backup.listRestorableRanges(
+                                    () -> isOwn ? backend.getTimeMs() + Commands.MAX_CLOCK_SKEW_MS : Long.MAX_VALUE);
             long nowMs = backend.getTimeMs();
             ObjectNode status = Json.createObject()
                     .put("id", backup.id())
@@ -108,6 +109,7 @@ public final class BackupRoutes {
         try {
             ClusterBackup backup = getService().selectBackup(null);
             backend.submit(request, Command.newBuilder().setReplaceBackupStore(backup.createStoreMarker()));
+            backup.deleteDamagedMarkers();
             return Json.createObject().put("id", backup.id());
         } catch (BackupException e) {
             throw translateFailure(e);
@@ -119,7 +121,7 @@ public final class BackupRoutes {
         String from = fields.findText("from").orElse(null);
         BackupService backups = getService();
         return pollJob("verify", fields, progress -> {
-            ClusterBackup backup = backups.selectBackup(from);
+            ClusterBackup backup = backups.selectBackup(from).withRetries();
             Verification.Result result = Verification.verifyBackup(backup, doneBytes -> progress.update(doneBytes, 0));
             ObjectNode json = Json.createObject()
                     .put("id", backup.id())

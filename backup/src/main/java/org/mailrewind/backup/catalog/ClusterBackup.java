@@ -1,7 +1,9 @@
 package org.mailrewind.backup.catalog;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -9,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.ClusterDescriptor;
 import org.mailrewind.backup.proto.GroupSource;
 import org.mailrewind.backup.proto.Run;
@@ -23,6 +26,8 @@ import org.mailrewind.shard.replica.ShardAccess;
 public record ClusterBackup(EncryptedStore store, String id) {
     /** How many small objects one task reads at once. */
     public static final int READ_CONCURRENCY = 16;
+
+    private static final String UUID_REGEX = "[0-9a-f-]{36}";
 
     /** Returns the backup {@code id}, or without one the store's only backup. */
     public static ClusterBackup selectBackup(EncryptedStore store, @Nullable String id) {
@@ -43,8 +48,9 @@ public record ClusterBackup(EncryptedStore store, String id) {
     }
 
     private static List<ClusterBackup> listBackups(EncryptedStore store) {
-        return store.listRootDirectories()
-                .filter(name -> name.matches("[0-9a-f-]{36}"))
+        return store.listDirectories("")
+                .filter(name -> name.matches(UUID_REGEX))
+                .sorted()
                 .map(name -> new ClusterBackup(store, name))
                 .toList();
     }
@@ -68,13 +74,21 @@ public record ClusterBackup(EncryptedStore store, String id) {
 
     public GroupBackup getGroup(int group) {
         return new GroupBackup(
-                store, id, group == Topologies.COORDINATOR_GROUP ? "coordinator" : ShardAccess.getGroupId(group));
+                store,
+                id,
+                group == Topologies.COORDINATOR_GROUP ? GroupBackup.COORDINATOR_ID : ShardAccess.getGroupId(group));
+    }
+
+    /** See {@link EncryptedStore#withRetries}. A store that fails from the start is reported at once. */
+    public ClusterBackup withRetries() {
+        readDescriptor();
+        return new ClusterBackup(store.withRetries(), id);
     }
 
     /** Marks the store, and returns the marker's id for the topology's {@code backup_store_id}. */
     public String createStoreMarker() {
         // This read fails under another key, which would leave a backup that no single key can restore.
-        if (!hasDescriptor()) {
+        if (findDescriptor().isEmpty()) {
             store.createRootDirectory(id);
         }
         String storeId = UUID.randomUUID().toString();
@@ -82,11 +96,37 @@ public record ClusterBackup(EncryptedStore store, String id) {
         return storeId;
     }
 
+    /** Call it once the topology names a new marker. */
+    public void deleteDamagedMarkers() {
+        for (String name : listMarkerNames()) {
+            try {
+                store.findObject(name);
+            } catch (BackupException.DamagedException _) {
+                store.deleteObject(name);
+            }
+        }
+    }
+
+    List<String> listMarkerNames() {
+        return store.listObjects(id + "/markers", "")
+                .filter(name -> name.matches(UUID_REGEX))
+                .map(this::getMarkerName)
+                .toList();
+    }
+
     /** Throws unless this node sees the marker {@code storeId}, and has its key. */
     public void checkStoreMarker(String storeId) {
-        if (store.findObject(getMarkerName(storeId)).isEmpty()) {
-            throw new BackupException("backup.url is not the cluster's store, since it lacks " + getMarkerName(storeId)
-                    + "; mount the store on this node, or run `backup init` to start a new one");
+        try {
+            if (store.findObject(getMarkerName(storeId)).isEmpty()) {
+                throw new BackupException(
+                        "backup.url is not the cluster's store, since it lacks " + getMarkerName(storeId)
+                                + "; mount the store on this node, or run `backup init` to start a new one");
+            }
+        } catch (BackupException.DamagedException e) {
+            // The marker exists, and any other object shows that the key is right.
+            if (findDescriptor().isEmpty()) {
+                throw e;
+            }
         }
     }
 
@@ -94,15 +134,38 @@ public record ClusterBackup(EncryptedStore store, String id) {
         return id + "/markers/" + storeId;
     }
 
-    public boolean hasDescriptor() {
-        return store.findObject(getDescriptorName()).isPresent();
+    /** Reads the {@code cluster} object, and not its copies. */
+    public ClusterDescriptor readDescriptorObject() {
+        return findDescriptorObject().orElseThrow(() -> GroupBackup.createMissingError(getDescriptorName()));
+    }
+
+    private Optional<ClusterDescriptor> findDescriptorObject() {
+        return store.findObject(getDescriptorName())
+                .map(content -> GroupBackup.parseMessage(ClusterDescriptor.parser(), content));
+    }
+
+    /** Falls back to the copy in the coordinator's runs. */
+    public Optional<ClusterDescriptor> findDescriptor() {
+        try {
+            return findDescriptorObject().or(this::findDescriptorCopy);
+        } catch (BackupException.DamagedException e) {
+            return Optional.of(findDescriptorCopy().orElseThrow(() -> e));
+        }
+    }
+
+    private Optional<ClusterDescriptor> findDescriptorCopy() {
+        if (store.listDirectories("").noneMatch(id::equals)) {
+            return Optional.empty();
+        }
+        return getGroup(Topologies.COORDINATOR_GROUP).readCatalog().runs().reversed().stream()
+                .filter(Run::hasCluster)
+                .map(Run::getCluster)
+                .findFirst();
     }
 
     public ClusterDescriptor readDescriptor() {
-        ClusterDescriptor descriptor = GroupBackup.parseMessage(
-                ClusterDescriptor.parser(),
-                store.findObject(getDescriptorName())
-                        .orElseThrow(() -> GroupBackup.createMissingError(getDescriptorName())));
+        ClusterDescriptor descriptor =
+                findDescriptor().orElseThrow(() -> GroupBackup.createMissingError(getDescriptorName()));
         if (descriptor.getFeatureLevel() > FeatureLevel.LATEST.getNumber()) {
             throw new BackupException("the backup " + id + " has feature level " + descriptor.getFeatureLevel()
                     + "; run the release that wrote it or a later one");
@@ -144,8 +207,8 @@ public record ClusterBackup(EncryptedStore store, String id) {
     }
 
     /** The latest run decides the end, even if the clocks were further ahead in an earlier one. */
-    private List<TimeRange> listGroupRanges(int group, LongSupplier maxTimeMs) {
-        List<TimeRange> ranges = getGroup(group).listRuns().stream()
+    public List<TimeRange> listGroupRanges(int group, LongSupplier maxTimeMs) {
+        List<TimeRange> ranges = getGroup(group).readCatalog().runs().stream()
                 .flatMap(run -> TimeRange.findRestorable(run).stream())
                 .toList();
         return ranges.isEmpty() || ranges.getLast().endMs() > maxTimeMs.getAsLong()
@@ -155,49 +218,62 @@ public record ClusterBackup(EncryptedStore store, String id) {
                         List.of(new TimeRange(Long.MIN_VALUE, ranges.getLast().endMs())));
     }
 
-    /** Selects the run and the checkpoint that restore {@code group} at {@code timeMs}, or else as late as possible. */
-    public GroupSource selectSource(int group, OptionalLong timeMs) {
+    /**
+     * Returns the sources that restore {@code group} at {@code timeMs}, or else as late as possible. They differ only in their
+     * checkpoint, and each is the fallback of the one before it.
+     */
+    public List<GroupSource> listSources(int group, OptionalLong timeMs) {
         GroupBackup backup = getGroup(group);
-        List<Run> runs = backup.listRuns();
-        Run run = timeMs.isPresent()
-                ? selectRun(backup, runs, timeMs.getAsLong())
+        List<String> manifestIds = backup.listManifestIds();
+        RunCatalog catalog = backup.readCatalog();
+        List<Run> runs = catalog.runs();
+        Optional<Run> selected = timeMs.isPresent()
+                ? selectRun(runs, timeMs.getAsLong())
                 : runs.reversed().stream()
-                        .filter(candidate -> TimeRange.findRestorable(candidate).isPresent())
-                        .findFirst()
-                        .orElseThrow(() -> new BackupException(
-                                "the backup " + id + " is incomplete: it has no checkpoint of " + backup.groupId()));
-        if (timeMs.isEmpty()) {
-            backup.checkNoRunMissing(run.getId());
+                        .filter(candidate -> TimeRange.findUploaded(candidate).isPresent())
+                        .findFirst();
+        for (String lostId : catalog.listLostRunIds(manifestIds)) {
+            // Without this check, a restore would silently end at an earlier run.
+            if (timeMs.isPresent()
+                    ? selected.isEmpty() && GroupBackup.getStartMs(lostId) <= timeMs.getAsLong()
+                    : lostId.compareTo(selected.map(Run::getId).orElse("")) > 0) {
+                throw backup.createLostRunError(catalog, lostId);
+            }
         }
-        return GroupSource.newBuilder()
+        Run run = selected.orElseThrow(() -> new BackupException(
+                timeMs.isPresent()
+                        ? "the backup of " + backup.groupId() + " does not cover "
+                                + Instant.ofEpochMilli(timeMs.getAsLong()) + "; see `backup status`"
+                        : "the backup " + id + " is incomplete: it has no checkpoint of " + backup.groupId()));
+        GroupSource.Builder source = GroupSource.newBuilder()
                 .setGroupId(backup.groupId())
-                .setRun(run.toBuilder().clearCheckpoints())
-                .setCheckpoint(run.getCheckpointsList().reversed().stream()
-                        .filter(checkpoint -> checkpoint.getTimeMs() <= timeMs.orElse(run.getCompleteMs()))
-                        .findFirst()
-                        .orElseThrow())
+                .setRun((timeMs.isPresent() ? run : LogCoverage.appendLaterBatches(backup, run))
+                        .toBuilder().clearCheckpoints())
                 .setNewTerm(Epochs.createFirstTerm(
-                        runs.stream().mapToLong(Run::getTerm).max().orElseThrow()))
-                .build();
+                        runs.stream().mapToLong(Run::getTerm).max().orElseThrow()));
+        return run.getCheckpointsList().reversed().stream()
+                .filter(checkpoint -> checkpoint.getTimeMs() <= timeMs.orElse(run.getCompleteMs()))
+                .sorted(Comparator.comparing(CheckpointSummary::getIsIncomplete))
+                .map(checkpoint -> source.setCheckpoint(checkpoint).build())
+                .toList();
     }
 
     /** Runs overlap only after a step back of the clocks. Then the one counts in which they showed {@code timeMs}. */
-    private static Run selectRun(GroupBackup backup, List<Run> runs, long timeMs) {
+    private static Optional<Run> selectRun(List<Run> runs, long timeMs) {
         List<Run> covering = runs.stream()
-                .filter(run -> TimeRange.findRestorable(run)
+                .filter(run -> TimeRange.findUploaded(run)
                         .filter(range -> range.contains(timeMs))
                         .isPresent())
                 .toList();
         if (covering.isEmpty()) {
-            throw new BackupException("the backup of " + backup.groupId() + " does not cover "
-                    + Instant.ofEpochMilli(timeMs) + "; see `backup status`");
+            return Optional.empty();
         }
         List<Run> unpaused = covering.stream()
                 .filter(run -> run.getPausesList().stream()
                         .noneMatch(pause -> pause.getStartMs() < timeMs && timeMs < pause.getEndMs()))
                 .toList();
         if (unpaused.size() == 1) {
-            return unpaused.getFirst();
+            return Optional.of(unpaused.getFirst());
         }
         if (runs.subList(0, runs.indexOf(covering.getLast())).stream()
                 .anyMatch(earlier -> earlier.getCompleteMs() >= timeMs)) {
@@ -205,6 +281,6 @@ public record ClusterBackup(EncryptedStore store, String id) {
                     Instant.ofEpochMilli(timeMs)
                             + " is ambiguous, because the cluster's clock was set back across it; select an earlier or later instant");
         }
-        return covering.getLast();
+        return Optional.of(covering.getLast());
     }
 }

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.mailrewind.backup.proto.CheckpointSummary;
@@ -19,39 +20,48 @@ import org.mailrewind.backup.store.EncryptedStore;
 /** The names and types of one group's objects. A read of a missing object throws {@link BackupException.DamagedException}. */
 public record GroupBackup(EncryptedStore store, String clusterId, String groupId) {
     public static final int BLOCK_BYTES = 4 << 20;
+    public static final String COORDINATOR_ID = "coordinator";
+
+    // A listing ignores all other names, which are those of foreign files.
+    static final String RUN_ID_REGEX = "\\d{16}\\.[0-9a-f]{8}";
+    private static final Pattern MANIFEST_ID = Pattern.compile(RUN_ID_REGEX + "-\\d{16}(\\.[0-9a-f]{8})?");
+    private static final Pattern BLOCK_ID = Pattern.compile("[0-9a-f]{40}(-\\d{1,16})?");
+    private static final Pattern LOG_NAME = Pattern.compile("\\d{16}-\\d{16}");
 
     /** The indexes that a {@link LogBatch} covers. Those of two leaders can overlap. */
     public record LogRange(long firstIndex, long lastIndex) {}
 
-    /** Returns the runs, oldest first. */
-    public List<Run> listRuns() {
+    public RunCatalog readCatalog() {
+        return RunCatalog.readCatalog(this);
+    }
+
+    List<RunVersion> listRunVersions() {
         return store.listObjects(resolveName("runs"), "")
-                .flatMap(id -> findRun(id).stream())
+                .flatMap(name -> RunVersion.parseName(name).stream())
+                .sorted()
                 .toList();
     }
 
-    public Optional<Run> findRun(String id) {
-        return store.findObject(resolveName("runs", id)).map(content -> parseMessage(Run.parser(), content));
+    public Optional<Run> findRun(RunVersion version) {
+        return store.findObject(resolveName("runs", version.getName()))
+                .map(content -> parseMessage(Run.parser(), content));
     }
 
-    public void putRun(Run run) {
-        store.putObject(resolveName("runs", run.getId()), run.toByteArray());
+    public void putRun(RunVersion version, Run run) {
+        store.putObject(resolveName("runs", version.getName()), run.toByteArray());
     }
 
-    public void deleteRun(Run run) {
-        store.deleteObject(resolveName("runs", run.getId()));
+    public void deleteRun(RunVersion version) {
+        store.deleteObject(resolveName("runs", version.getName()));
     }
 
-    /** Checks the runs after {@code earlierRunId}. Without a run's object, a restore would silently end at an earlier one. */
-    void checkNoRunMissing(String earlierRunId) {
-        List<String> manifestIds = listManifestIds();
-        Set<String> runIds = store.listObjects(resolveName("runs"), "").collect(Collectors.toSet());
-        for (String manifestId : manifestIds) {
-            String runId = manifestId.substring(0, Math.max(0, manifestId.lastIndexOf('-')));
-            if (runId.compareTo(earlierRunId) > 0 && !runIds.contains(runId)) {
-                throw createMissingError(resolveName("runs", runId));
-            }
-        }
+    /** Returns the error for one of {@link RunCatalog#listLostRunIds}. */
+    BackupException createLostRunError(RunCatalog catalog, String runId) {
+        List<RunVersion> versions = catalog.listVersions(runId);
+        return versions.isEmpty()
+                ? createMissingError(resolveName("runs", runId))
+                : new BackupException.DamagedException(
+                        resolveName("runs", versions.getLast().getName()) + " is damaged");
     }
 
     /**
@@ -59,19 +69,61 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
      * random part keeps two leaders' runs apart.
      */
     public String createRunId(long timeMs) {
-        long lastNumber = Stream.concat(store.listObjects(resolveName("runs"), ""), listManifestIds().stream())
-                .filter(id -> id.matches("\\d{16}\\..*"))
-                .mapToLong(id -> Long.parseLong(id.substring(0, id.indexOf('.'))))
+        long lastNumber = Stream.concat(listRunVersions().stream().map(RunVersion::runId), listManifestIds().stream())
+                .mapToLong(GroupBackup::getStartMs)
                 .reduce(timeMs, Math::max);
-        return formatNumber(lastNumber + 1) + "." + UUID.randomUUID().toString().substring(0, 8);
+        return formatNumber(lastNumber + 1) + createRandomSuffix();
     }
 
+    /** Returns the time in the id of a run, or of its manifest. */
+    static long getStartMs(String id) {
+        return Long.parseLong(id.substring(0, id.indexOf('.')));
+    }
+
+    public static String createRandomSuffix() {
+        return "." + UUID.randomUUID().toString().substring(0, 8);
+    }
+
+    /** The ids sort by run, and then by time. */
     public static String getManifestId(Run run, CheckpointSummary checkpoint) {
-        return run.getId() + "-" + formatNumber(checkpoint.getTimeMs());
+        return run.getId() + "-" + formatNumber(checkpoint.getTimeMs()) + checkpoint.getManifestSuffix();
     }
 
+    public static String getRunId(String manifestId) {
+        return manifestId.substring(0, manifestId.indexOf('-'));
+    }
+
+    /** Returns them in order. */
     public List<String> listManifestIds() {
-        return store.listObjects(resolveName("checkpoints"), "").toList();
+        return store.listObjects(resolveName("checkpoints"), "")
+                .filter(MANIFEST_ID.asMatchPredicate())
+                .sorted()
+                .toList();
+    }
+
+    /** Returns nothing if it is missing or damaged. */
+    public Optional<Manifest> findManifest(String id) {
+        try {
+            return Optional.of(readManifest(id));
+        } catch (BackupException.DamagedException _) {
+            return Optional.empty();
+        }
+    }
+
+    public static Stream<String> listBlockIds(Manifest manifest) {
+        return manifest.getFilesList().stream().flatMap(file -> file.getBlockIdsList().stream());
+    }
+
+    public static String formatBlockId(String digest, long generation) {
+        return digest + "-" + generation;
+    }
+
+    public static String getBlockDigest(String blockId) {
+        return blockId.contains("-") ? blockId.substring(0, blockId.indexOf('-')) : blockId;
+    }
+
+    public static long getBlockGeneration(String blockId) {
+        return blockId.contains("-") ? Long.parseLong(blockId.substring(blockId.indexOf('-') + 1)) : 0;
     }
 
     public Manifest readManifest(String id) {
@@ -87,7 +139,9 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     public Set<String> listBlockIds() {
-        return store.listObjects(resolveName("blocks"), "").collect(Collectors.toSet());
+        return store.listObjects(resolveName("blocks"), "")
+                .filter(BLOCK_ID.asMatchPredicate())
+                .collect(Collectors.toSet());
     }
 
     public byte[] readBlock(String id) {
@@ -102,30 +156,36 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
         store.deleteObject(resolveName("blocks", id));
     }
 
-    /** Returns the ranges that end after {@code index}, ordered by their ends. */
-    public Stream<LogRange> listLogRanges(Run run, long index) {
-        return store.listObjects(resolveName("log", run.getId()), formatNumber(index + 1))
-                .filter(name -> name.matches("\\d{16}-\\d{16}"))
+    /** Returns the runs that have log batches, or have had some. */
+    public List<String> listLogRunIds() {
+        return store.listDirectories(resolveName("log"))
+                .filter(name -> name.matches(RUN_ID_REGEX))
+                .toList();
+    }
+
+    /** Returns the ranges that end after {@code index}, in any order. */
+    public Stream<LogRange> listLogRanges(String runId, long index) {
+        return store.listObjects(resolveName("log", runId), formatNumber(index + 1))
+                .filter(LOG_NAME.asMatchPredicate())
                 .map(name -> name.split("-", 2))
                 .map(numbers -> new LogRange(Long.parseLong(numbers[1]), Long.parseLong(numbers[0])));
     }
 
-    public LogBatch readLogBatch(Run run, LogRange range) {
-        return parseMessage(LogBatch.parser(), readObject(getLogName(run, range)));
+    public LogBatch readLogBatch(String runId, LogRange range) {
+        return parseMessage(LogBatch.parser(), readObject(getLogName(runId, range)));
     }
 
-    public void putLogBatch(Run run, LogBatch batch) {
+    public void putLogBatch(String runId, LogBatch batch) {
         store.putObject(
-                getLogName(run, new LogRange(batch.getFirstIndex(), batch.getLastIndex())), batch.toByteArray());
+                getLogName(runId, new LogRange(batch.getFirstIndex(), batch.getLastIndex())), batch.toByteArray());
     }
 
-    public void deleteLogBatch(Run run, LogRange range) {
-        store.deleteObject(getLogName(run, range));
+    public void deleteLogBatch(String runId, LogRange range) {
+        store.deleteObject(getLogName(runId, range));
     }
 
-    private String getLogName(Run run, LogRange range) {
-        return resolveName(
-                "log", run.getId(), formatNumber(range.lastIndex()) + "-" + formatNumber(range.firstIndex()));
+    private String getLogName(String runId, LogRange range) {
+        return resolveName("log", runId, formatNumber(range.lastIndex()) + "-" + formatNumber(range.firstIndex()));
     }
 
     /** The results sort like the numbers. */

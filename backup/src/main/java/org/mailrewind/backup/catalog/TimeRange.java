@@ -5,13 +5,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.Run;
 
 /** The instants from {@code startMs} to {@code endMs}, both included. */
 public record TimeRange(long startMs, long endMs) {
     /** Returns the instants that {@code run} can restore, which needs a checkpoint and the log beyond it. */
     public static Optional<TimeRange> findRestorable(Run run) {
-        return run.getCheckpointsList().stream()
+        return findFromFirst(
+                run, run.getCheckpointsList().stream().filter(checkpoint -> !checkpoint.getIsIncomplete()));
+    }
+
+    /** Like {@link #findRestorable}, but includes the checkpoints that lacked an object, which may have returned. */
+    static Optional<TimeRange> findUploaded(Run run) {
+        return findFromFirst(run, run.getCheckpointsList().stream());
+    }
+
+    private static Optional<TimeRange> findFromFirst(Run run, Stream<CheckpointSummary> checkpoints) {
+        return checkpoints
                 .findFirst()
                 .map(checkpoint -> new TimeRange(checkpoint.getTimeMs(), run.getCompleteMs()))
                 .filter(range -> range.startMs <= range.endMs);

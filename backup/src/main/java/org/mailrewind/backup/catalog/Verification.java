@@ -10,14 +10,14 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.Manifest;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
 
 /** Reads and decrypts every object that a restorable instant needs. */
 public final class Verification {
-    private static final int MAX_PROBLEM_COUNT = 1000;
+    private static final int MAX_PROBLEM_COUNT = 100_000;
+    private static final int MAX_PASS_COUNT = 3;
     private static final int BLOCK_CONCURRENCY = 8;
 
     /** {@code problems} names the missing and damaged objects, up to a limit. */
@@ -35,57 +35,74 @@ public final class Verification {
     /** {@code progress} receives the number of bytes read so far. */
     public static Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
         Verification verification = new Verification(progress);
-        backup.listGroups().forEach(group -> verification.verifyGroup(backup.getGroup(group)));
-        return new Result(verification.objectCount.get(), verification.sizeBytes.get(), verification.problems);
+        List<Integer> groups = backup.listGroups();
+        verification.verifyObject(() -> backup.readDescriptorObject().getSerializedSize());
+        verification.verifyObjects(
+                backup.listMarkerNames().stream(),
+                name -> backup.store()
+                        .findObject(name)
+                        .map(content -> content.length)
+                        .orElse(0));
+        groups.forEach(group -> verification.verifyGroup(backup.getGroup(group)));
+        List<String> problems = verification.problems;
+        if (problems.size() == MAX_PROBLEM_COUNT) {
+            problems.add("the list ends after " + MAX_PROBLEM_COUNT + " objects");
+        }
+        return new Result(verification.objectCount.get(), verification.sizeBytes.get(), problems);
     }
 
     private void verifyGroup(GroupBackup group) {
         int previousProblemCount = problems.size();
-        verifyObject(() -> {
-            group.checkNoRunMissing("");
-            List<String> manifestIds = verifyRuns(group);
-            // The retention may have deleted what the first pass still saw in a run.
-            if (problems.size() > previousProblemCount
-                    && !listManifestIds(group.listRuns()).containsAll(manifestIds)) {
-                problems.subList(previousProblemCount, problems.size()).clear();
-                verifyRuns(group);
-            }
-            return 0;
-        });
+        List<String> manifestIds = verifyRuns(group);
+        // The retention may have deleted what a pass still saw in a run.
+        for (int passCount = 1;
+                passCount < MAX_PASS_COUNT
+                        && problems.size() > previousProblemCount
+                        && !group.readCatalog().listManifestIds().containsAll(manifestIds);
+                passCount++) {
+            problems.subList(previousProblemCount, problems.size()).clear();
+            manifestIds = verifyRuns(group);
+        }
     }
 
-    private static List<String> listManifestIds(List<Run> runs) {
-        return runs.stream()
-                .flatMap(run ->
-                        run.getCheckpointsList().stream().map(checkpoint -> GroupBackup.getManifestId(run, checkpoint)))
-                .toList();
-    }
-
+    /** Returns the manifests that the runs name. */
     private List<String> verifyRuns(GroupBackup group) {
-        List<Run> runs = group.listRuns().stream()
-                .filter(run -> TimeRange.findRestorable(run).isPresent())
+        List<String> storedManifestIds = group.listManifestIds();
+        RunCatalog catalog = group.readCatalog();
+        verifyObjects(
+                catalog.versions().stream().filter(version -> !catalog.isRunExpired(version.runId())),
+                version -> group.findRun(version).map(Run::getSerializedSize).orElse(0));
+        List<String> lostRunIds = catalog.listLostRunIds(storedManifestIds);
+        lostRunIds.stream()
+                .filter(id -> catalog.listVersions(id).isEmpty())
+                .forEach(id -> addProblem(group.createLostRunError(catalog, id)));
+        List<Run> runs = catalog.runs().stream()
+                .filter(run -> run.getCheckpointsCount() > 0)
                 .toList();
-        if (runs.isEmpty()) {
-            addProblem(group.clusterId() + "/" + group.groupId() + " has no complete checkpoint");
+        if (runs.stream().allMatch(run -> TimeRange.findUploaded(run).isEmpty())) {
+            addProblem(new BackupException(group.clusterId() + "/" + group.groupId() + " has no complete checkpoint"));
         }
-        List<String> manifestIds = listManifestIds(runs);
-        Set<String> blockIds = new HashSet<>();
-        for (String manifestId : manifestIds) {
-            verifyObject(() -> {
-                Manifest manifest = group.readManifest(manifestId);
-                manifest.getFilesList().forEach(file -> blockIds.addAll(file.getBlockIdsList()));
-                return manifest.getSerializedSize();
-            });
+        verifyCheckpoints(
+                group,
+                Stream.concat(
+                        catalog.listManifestIds().stream(),
+                        storedManifestIds.stream().filter(id -> lostRunIds.contains(GroupBackup.getRunId(id)))));
+        for (Run run : runs) {
+            verifyObjects(
+                    LogCoverage.listRanges(group, run, LogCoverage.getStartIndex(run)).stream(),
+                    range -> group.readLogBatch(run.getId(), range).getSerializedSize());
         }
-        verifyObjects(blockIds.stream(), id -> group.readBlock(id).length);
-        runs.forEach(run -> verifyLog(group, run, run.getCheckpoints(0)));
-        return manifestIds;
+        return catalog.listManifestIds();
     }
 
-    private void verifyLog(GroupBackup group, Run run, CheckpointSummary firstCheckpoint) {
-        verifyObjects(
-                LogCoverage.listRanges(group, run, firstCheckpoint.getIndex()).stream(),
-                range -> group.readLogBatch(run, range).getSerializedSize());
+    private void verifyCheckpoints(GroupBackup group, Stream<String> manifestIds) {
+        Set<String> blockIds = new HashSet<>();
+        manifestIds.forEach(manifestId -> verifyObject(() -> {
+            Manifest manifest = group.readManifest(manifestId);
+            GroupBackup.listBlockIds(manifest).forEach(blockIds::add);
+            return manifest.getSerializedSize();
+        }));
+        verifyObjects(blockIds.stream(), id -> group.readBlock(id).length);
     }
 
     private <T> void verifyObjects(Stream<T> objects, ToLongFunction<T> reader) {
@@ -94,21 +111,23 @@ public final class Verification {
                 .forEach(progress::accept);
     }
 
-    /** {@code reader} returns the object's size, or zero if it has only checked others. Returns the total size so far. */
+    /** {@code reader} returns the object's size, or zero if it is empty or obsolete. Returns the total size so far. */
     private long verifyObject(LongSupplier reader) {
         try {
             long objectBytes = reader.getAsLong();
             objectCount.addAndGet(Long.signum(objectBytes));
             return sizeBytes.addAndGet(objectBytes);
-        } catch (BackupException.DamagedException e) {
-            addProblem(String.valueOf(e.getMessage()));
+        } catch (BackupException.TransientException e) {
+            throw e;
+        } catch (BackupException e) {
+            addProblem(e);
             return sizeBytes.get();
         }
     }
 
-    private synchronized void addProblem(String problem) {
+    private synchronized void addProblem(BackupException problem) {
         if (problems.size() < MAX_PROBLEM_COUNT) {
-            problems.add(problem);
+            problems.add(BackupException.describeFailure(problem));
         }
     }
 }

@@ -2,13 +2,17 @@ package org.mailrewind.backup.restore;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.mailrewind.backup.catalog.ClusterBackup;
 import org.mailrewind.backup.proto.GroupSource;
 import org.mailrewind.backup.proto.PrepareRequest;
@@ -18,6 +22,7 @@ import org.mailrewind.backup.store.EncryptedStore;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.CoordinatorStateMachine;
 import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftNode;
@@ -37,20 +42,36 @@ public final class NodeRestore {
 
     private static final int GROUP_CONCURRENCY = 4;
 
-    private record Attempt(
-            String id, AtomicLong downloadedBytes, AtomicBoolean isCancelled, CompletableFuture<Void> result) {}
+    /** The work on one group. {@code input} is a request with only that group, and with only the fields that decide its replica. */
+    private static final class GroupTask {
+        final PrepareRequest input;
+        final AtomicLong downloadedBytes = new AtomicLong();
+        final CompletableFuture<Void> result = new CompletableFuture<>();
+        volatile boolean isCancelled;
+
+        GroupTask(PrepareRequest input) {
+            this.input = input;
+        }
+    }
 
     private final EncryptedStore store;
     private final Path directory;
     private final StorageAgent agent;
     private final RaftNode raft;
     private final ShardHost shards;
-    private Attempt attempt =
-            new Attempt("", new AtomicLong(), new AtomicBoolean(), CompletableFuture.completedFuture(null));
+    private final Executor executor = Executors.newFixedThreadPool(
+            GROUP_CONCURRENCY,
+            Thread.ofPlatform().name("backup-restore-", 0).daemon().factory());
+    private final Map<Integer, GroupTask> tasksByGroup = new HashMap<>();
+    private long attemptNumber;
+    private Topology topology = Topology.getDefaultInstance();
+
+    /** Ends when the replicas of earlier topologies are deleted. */
+    private CompletableFuture<Void> cleanup = CompletableFuture.completedFuture(null);
 
     /** {@code directory} takes the downloads, and is on the file system of the shards. */
     public NodeRestore(EncryptedStore store, Path directory, StorageAgent agent, RaftNode raft, ShardHost shards) {
-        this.store = store;
+        this.store = store.withRetries();
         this.directory = directory;
         this.agent = agent;
         this.raft = raft;
@@ -59,60 +80,91 @@ public final class NodeRestore {
 
     /** Starts the attempt of {@code request} in place of any other, or returns its progress. Does not block. */
     public synchronized CompletableFuture<PrepareResponse> prepareReplicas(PrepareRequest request) {
-        String id = request.getTopology().getInstallationId();
-        if (!attempt.id().equals(id)) {
-            attempt.isCancelled().set(true);
-            AtomicLong downloadedBytes = new AtomicLong();
-            AtomicBoolean isCancelled = new AtomicBoolean();
-            attempt = new Attempt(
-                    id,
-                    downloadedBytes,
-                    isCancelled,
-                    attempt.result()
-                            .exceptionally(_ -> null)
-                            .thenRunAsync(
-                                    () -> restoreGroups(request, downloadedBytes, isCancelled),
-                                    task -> Thread.ofPlatform()
-                                            .name("backup-restore")
-                                            .daemon()
-                                            .start(task)));
+        if (request.getAttemptNumber() > attemptNumber || !request.getTopology().equals(topology)) {
+            startAttempt(request);
         }
-        PrepareResponse.Builder response = PrepareResponse.newBuilder()
-                .setDownloadedBytes(attempt.downloadedBytes().get());
-        switch (attempt.result().state()) {
-            case SUCCESS -> response.setIsDone(true);
-            case FAILED ->
-                response.setFailure(
-                        BackupException.describeFailure(attempt.result().exceptionNow()));
-            case RUNNING, CANCELLED -> {}
+        PrepareResponse.Builder response = PrepareResponse.newBuilder();
+        tasksByGroup.forEach((group, task) -> {
+            response.setDownloadedBytes(response.getDownloadedBytes() + task.downloadedBytes.get());
+            if (task.result.isCompletedExceptionally()) {
+                Throwable failure = task.result.exceptionNow();
+                if (failure instanceof GroupReplay.CheckpointException) {
+                    response.putCheckpointFailures(group, BackupException.describeFailure(failure));
+                } else {
+                    response.setFailure(BackupException.describeFailure(failure));
+                }
+            }
+        });
+        if (cleanup.isCompletedExceptionally()) {
+            response.setFailure(BackupException.describeFailure(cleanup.exceptionNow()));
         }
+        response.setIsDone(cleanup.state() == Future.State.SUCCESS
+                && tasksByGroup.values().stream().allMatch(task -> task.result.state() == Future.State.SUCCESS));
         return CompletableFuture.completedFuture(response.build());
     }
 
-    private void restoreGroups(PrepareRequest request, AtomicLong downloadedBytes, AtomicBoolean isCancelled) {
-        agent.beginRestore();
-        ClusterBackup backup = new ClusterBackup(store, request.getSourceId());
-        OptionalLong timeMs = request.hasTimeMs() ? OptionalLong.of(request.getTimeMs()) : OptionalLong.empty();
-        CompletableFuture<Void> firstFailure = new CompletableFuture<>();
-        try (ExecutorService executor = Executors.newFixedThreadPool(
-                GROUP_CONCURRENCY,
-                Thread.ofPlatform().name("backup-restore-", 0).daemon().factory())) {
-            request.getGroupsMap()
-                    .forEach((group, source) -> executor.execute(() -> {
-                        try {
-                            restoreGroup(request, group, new GroupReplay(backup, source, timeMs, sizeBytes -> {
-                                downloadedBytes.addAndGet(sizeBytes);
-                                if (isCancelled.get() || firstFailure.isDone()) {
-                                    throw new BackupException("the restore was cancelled");
-                                }
-                            }));
-                        } catch (Throwable e) {
-                            // An Error must not let an incomplete node pass for a restored one either.
-                            firstFailure.completeExceptionally(e);
-                        }
-                    }));
+    /** Keeps the tasks that have the same input, and have not failed. */
+    private void startAttempt(PrepareRequest request) {
+        attemptNumber = request.getAttemptNumber();
+        if (!request.getTopology().equals(topology) || cleanup.isCompletedExceptionally()) {
+            topology = request.getTopology();
+            cleanup = CompletableFuture.allOf(Stream.concat(
+                                    Stream.of(cleanup),
+                                    tasksByGroup.values().stream().map(NodeRestore::cancelTask))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .exceptionally(_ -> null)
+                    .thenRunAsync(() -> agent.beginRestore(request.getTopology().getInstallationId()), executor);
+            tasksByGroup.clear();
         }
-        firstFailure.getNow(null);
+        request.getGroupsMap().forEach((group, source) -> {
+            PrepareRequest.Builder input =
+                    request.toBuilder().clearAttemptNumber().clearGroups().putGroups(group, source);
+            if (group != Topologies.COORDINATOR_GROUP) {
+                input.clearOrigin();
+            }
+            GroupTask previous = tasksByGroup.get(group);
+            if (previous == null
+                    || previous.result.isCompletedExceptionally()
+                    || !previous.input.equals(input.build())) {
+                GroupTask task = new GroupTask(input.build());
+                tasksByGroup.put(group, task);
+                CompletableFuture<Void> ready = cleanup;
+                var _ = (previous == null ? ready : CompletableFuture.allOf(ready, cancelTask(previous)))
+                        .whenCompleteAsync((_, _) -> runTask(group, task, ready), executor);
+            }
+        });
+    }
+
+    private static CompletableFuture<Void> cancelTask(GroupTask task) {
+        task.isCancelled = true;
+        return task.result;
+    }
+
+    private void runTask(int group, GroupTask task, CompletableFuture<Void> ready) {
+        PrepareRequest request = task.input;
+        LongConsumer onDownload = sizeBytes -> {
+            task.downloadedBytes.addAndGet(sizeBytes);
+            if (task.isCancelled) {
+                throw new BackupException("the restore was cancelled");
+            }
+        };
+        try {
+            ready.join();
+            onDownload.accept(0);
+            agent.beginGroupRestore(group);
+            restoreGroup(
+                    request,
+                    group,
+                    new GroupReplay(
+                            new ClusterBackup(store, request.getSourceId()),
+                            request.getGroupsOrThrow(group),
+                            request.hasTimeMs() ? OptionalLong.of(request.getTimeMs()) : OptionalLong.empty(),
+                            onDownload));
+            task.result.complete(null);
+        } catch (Throwable e) {
+            // An Error must not let an incomplete node pass for a restored one either.
+            task.result.completeExceptionally(e);
+        }
     }
 
     private void restoreGroup(PrepareRequest request, int group, GroupReplay replay) throws IOException {

@@ -19,6 +19,15 @@ public class BackupException extends RuntimeException {
         }
     }
 
+    /** The store is unreachable or overloaded, so a retry may succeed. */
+    public static final class TransientException extends BackupException {
+        private static final long serialVersionUID = 1;
+
+        public TransientException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     public BackupException(String message) {
         this(message, null);
     }

@@ -1,6 +1,8 @@
 package org.mailrewind.backup.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,10 +15,12 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.mailrewind.raft.wal.DurableFiles;
 
-/** One file per object, in a directory that all storage nodes share. */
+/** One file per object, in a directory that all storage nodes share. A call can hang, so use a {@link TimeoutStore}. */
 public record DirectoryStore(Path root) implements ObjectStore {
-    /** Two leaders can write one object at once, so each uses its own temporary file. */
+    /** Two leaders can write one block at once, so each uses its own temporary file. */
     private static final String TEMPORARY_PREFIX = ".unfinished-";
+
+    private static final int MARKER_NAME_COUNT = 3;
 
     @Override
     public void createRootDirectory(String name) {
@@ -31,7 +35,8 @@ public record DirectoryStore(Path root) implements ObjectStore {
     private void checkMounted(String name) {
         Path directory = root.resolve(Path.of(name).getName(0));
         if (!Files.isDirectory(directory)) {
-            throw new BackupException(directory + " is missing; check that backup.url is mounted");
+            throw new BackupException.TransientException(
+                    directory + " is missing; check that backup.url is mounted", null);
         }
     }
 
@@ -58,11 +63,30 @@ public record DirectoryStore(Path root) implements ObjectStore {
     @Override
     public Optional<byte[]> findObject(String name) {
         try {
+            return readFile(name);
+        } catch (IOException _) {
+            // NFS fails the read of a file that another node replaces, and a failure of the whole store fails this
+            // listing.
+            listChildren(root.resolve(name).resolveSibling(""), _ -> false).close();
+        }
+        try {
+            return readFile(name);
+        } catch (AccessDeniedException e) {
+            throw new BackupException("cannot read " + root.resolve(name) + ": " + e, e);
+        } catch (IOException e) {
+            throw new BackupException.DamagedException(name + " is unreadable: " + e);
+        }
+    }
+
+    private Optional<byte[]> readFile(String name) throws IOException {
+        try {
             return Optional.of(Files.readAllBytes(root.resolve(name)));
         } catch (NoSuchFileException _) {
+            // Only the objects outside the groups' directories are read to find out whether the store exists.
+            if (Path.of(name).getNameCount() > MARKER_NAME_COUNT) {
+                checkMounted(name);
+            }
             return Optional.empty();
-        } catch (IOException e) {
-            throw new BackupException("cannot read " + root.resolve(name) + ": " + e, e);
         }
     }
 
@@ -82,8 +106,8 @@ public record DirectoryStore(Path root) implements ObjectStore {
     }
 
     @Override
-    public Stream<String> listRootDirectories() {
-        return listChildren(root, Files::isDirectory);
+    public Stream<String> listDirectories(String directory) {
+        return listChildren(root.resolve(directory), Files::isDirectory);
     }
 
     private static Stream<String> listChildren(Path directory, Predicate<Path> isSelected) {
@@ -91,13 +115,14 @@ public record DirectoryStore(Path root) implements ObjectStore {
             return children
                     .filter(child -> !isTemporary(child) && isSelected.test(child))
                     .map(child -> child.getFileName().toString())
-                    .sorted()
                     .toList()
                     .stream();
         } catch (NoSuchFileException _) {
             return Stream.empty();
-        } catch (IOException e) {
+        } catch (AccessDeniedException e) {
             throw new BackupException("cannot list " + directory + ": " + e, e);
+        } catch (IOException | UncheckedIOException e) {
+            throw new BackupException.TransientException("cannot list " + directory + ": " + e, e);
         }
     }
 

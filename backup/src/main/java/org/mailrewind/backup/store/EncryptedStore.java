@@ -30,9 +30,21 @@ public final class EncryptedStore implements ObjectStore {
     private final byte[] digestKey;
 
     public EncryptedStore(ObjectStore store, String secret) {
+        this(
+                store,
+                computeMac(secret.getBytes(UTF_8), "mailrewind backup encryption".getBytes(UTF_8)),
+                computeMac(secret.getBytes(UTF_8), "mailrewind backup digest".getBytes(UTF_8)));
+    }
+
+    private EncryptedStore(ObjectStore store, byte[] encryptionKey, byte[] digestKey) {
         this.store = store;
-        encryptionKey = computeMac(secret.getBytes(UTF_8), "mailrewind backup encryption".getBytes(UTF_8));
-        digestKey = computeMac(secret.getBytes(UTF_8), "mailrewind backup digest".getBytes(UTF_8));
+        this.encryptionKey = encryptionKey;
+        this.digestKey = digestKey;
+    }
+
+    /** Returns a view of this store for a long task, whose reads outlast a transient failure. */
+    public EncryptedStore withRetries() {
+        return new EncryptedStore(new RetryingStore(store), encryptionKey, digestKey);
     }
 
     /** Returns a name for {@code content} that reveals nothing about it without the secret. */
@@ -104,8 +116,8 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
-    public Stream<String> listRootDirectories() {
-        return store.listRootDirectories();
+    public Stream<String> listDirectories(String directory) {
+        return store.listDirectories(directory);
     }
 
     @Override

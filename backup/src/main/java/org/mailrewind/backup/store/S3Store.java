@@ -1,34 +1,35 @@
 package org.mailrewind.backup.store;
 
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileProperty;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects under a prefix of an S3 bucket. It uses no credentials, profile or endpoint of the environment. */
 public final class S3Store implements ObjectStore {
@@ -41,12 +42,12 @@ public final class S3Store implements ObjectStore {
 
     /** @throws BackupException if {@code credentialsFile} is unusable */
     public S3Store(URI url, @Nullable URI endpoint, String region, Path credentialsFile) {
-        readCredentials(credentialsFile);
+        CredentialsFile.readCredentials(credentialsFile);
         bucket = url.getAuthority();
         prefix = (url.getPath() + "/").replaceAll("/+", "/").substring(1);
         client = S3Client.builder()
                 .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SOCKET_TIMEOUT))
-                .credentialsProvider(() -> readCredentials(credentialsFile))
+                .credentialsProvider(() -> CredentialsFile.readCredentials(credentialsFile))
                 .region(Region.of(region))
                 .defaultsMode(DefaultsMode.STANDARD)
                 .endpointOverride(
@@ -65,40 +66,20 @@ public final class S3Store implements ObjectStore {
                 .build();
     }
 
-    /** Each request reads the file, so rotated credentials need no restart. */
-    static AwsCredentials readCredentials(Path file) {
-        Map<String, Profile> profiles;
-        try {
-            profiles = ProfileFile.builder()
-                    .type(ProfileFile.Type.CREDENTIALS)
-                    .content(Files.readString(file).replace("\uFEFF", ""))
-                    .build()
-                    .profiles();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new BackupException("cannot read backup.credentials_file " + file + ": " + e, e);
-        }
-        Map<String, String> properties = Optional.ofNullable(
-                        profiles.size() == 1 ? profiles.values().iterator().next() : profiles.get("default"))
-                .map(Profile::properties)
-                .orElse(Map.of());
-        String keyId = properties.getOrDefault(ProfileProperty.AWS_ACCESS_KEY_ID, "");
-        String secret = properties.getOrDefault(ProfileProperty.AWS_SECRET_ACCESS_KEY, "");
-        if (keyId.isEmpty() || secret.isEmpty()) {
-            throw new BackupException("backup.credentials_file " + file
-                    + " needs aws_access_key_id and aws_secret_access_key, in its only profile or in [default]");
-        }
-        String token = properties.get(ProfileProperty.AWS_SESSION_TOKEN);
-        return token == null
-                ? AwsBasicCredentials.create(keyId, secret)
-                : AwsSessionCredentials.create(keyId, secret, token);
-    }
-
     @Override
     public void putObject(String name, byte[] content) {
         RequestBody body = RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
-        callStore(
-                "write", name, () -> client.putObject(put -> put.bucket(bucket).key(prefix + name), body));
+        // A bucket with Object Lock refuses a write without a checksum.
+        String checksum = Md5Utils.md5AsBase64(content);
+        PutObjectResponse response = callStore(
+                "write",
+                name,
+                () -> client.putObject(
+                        put -> put.bucket(bucket).key(prefix + name).contentMD5(checksum), body));
+        if (response.eTag() == null) {
+            throw new BackupException(describeCall("write", name) + "the reply has no ETag");
+        }
     }
 
     @Override
@@ -128,15 +109,18 @@ public final class S3Store implements ObjectStore {
         return listPages(directory + "/", startAfter)
                 .flatMap(page -> page.contents().stream())
                 .map(object -> object.key().substring(keyPrefix.length()))
-                .filter(name -> !name.isEmpty());
+                .filter(name -> name.compareTo(startAfter) > 0);
     }
 
     @Override
-    public Stream<String> listRootDirectories() {
-        return listPages("", "")
+    public Stream<String> listDirectories(String directory) {
+        String directoryPrefix = directory.isEmpty() ? "" : directory + "/";
+        return listPages(directoryPrefix, "")
                 .flatMap(page -> page.commonPrefixes().stream())
                 .map(common -> common.prefix()
-                        .substring(prefix.length(), common.prefix().length() - 1));
+                        .substring(
+                                prefix.length() + directoryPrefix.length(),
+                                common.prefix().length() - 1));
     }
 
     private Stream<ListObjectsV2Response> listPages(String directoryPrefix, String startAfter) {
@@ -147,19 +131,55 @@ public final class S3Store implements ObjectStore {
                 .startAfter(startAfter.isEmpty() ? null : prefix + directoryPrefix + startAfter);
         Supplier<ListObjectsV2Response> readPage =
                 () -> callStore("list", directoryPrefix, () -> client.listObjectsV2(request.build()));
+        Set<String> usedCursors = new HashSet<>();
         return Stream.iterate(readPage.get(), Objects::nonNull, page -> {
-            request.continuationToken(page.nextContinuationToken());
-            return page.isTruncated() ? readPage.get() : null;
+            String token = Objects.requireNonNullElse(page.nextContinuationToken(), "");
+            if (!Objects.requireNonNullElse(page.isTruncated(), !token.isEmpty())) {
+                return null;
+            }
+            String cursor = token.isEmpty() ? getLastKey(page) : token;
+            if (cursor.isEmpty() || !usedCursors.add(cursor)) {
+                throw new BackupException(describeCall("list", directoryPrefix)
+                        + "the server repeats a truncated page; it must support ListObjectsV2");
+            }
+            request.continuationToken(token.isEmpty() ? null : token);
+            if (token.isEmpty()) {
+                // A server that has only the first version of ListObjects ignores start-after.
+                request.startAfter(cursor)
+                        .overrideConfiguration(override -> override.putRawQueryParameter("marker", cursor));
+            }
+            return readPage.get();
         });
+    }
+
+    private static String getLastKey(ListObjectsV2Response page) {
+        return Stream.concat(
+                        page.contents().stream().map(S3Object::key),
+                        page.commonPrefixes().stream().map(CommonPrefix::prefix))
+                .max(String::compareTo)
+                .orElse("");
     }
 
     private <T> T callStore(String action, String name, Supplier<T> call) {
         try {
             return call.get();
-        } catch (SdkException e) {
-            throw new BackupException(
-                    "cannot " + action + " s3://" + bucket + "/" + prefix + name + ": " + e.getMessage(), e);
+        } catch (SdkException | UncheckedIOException e) {
+            String message = describeCall(action, name) + e.getMessage();
+            throw e instanceof SdkServiceException reply && isRefusal(reply)
+                    ? new BackupException(message, e)
+                    : new BackupException.TransientException(message, e);
         }
+    }
+
+    private static boolean isRefusal(SdkServiceException reply) {
+        return reply.statusCode() < HttpStatusCode.INTERNAL_SERVER_ERROR
+                && reply.statusCode() != HttpStatusCode.REQUEST_TIMEOUT
+                && !reply.isThrottlingException()
+                && !reply.isRetryableException();
+    }
+
+    private String describeCall(String action, String name) {
+        return "cannot " + action + " s3://" + bucket + "/" + prefix + name + ": ";
     }
 
     @Override

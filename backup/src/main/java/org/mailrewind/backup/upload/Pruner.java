@@ -1,88 +1,168 @@
 package org.mailrewind.backup.upload;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.mailrewind.backup.catalog.GroupBackup;
-import org.mailrewind.backup.catalog.TimeRange;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
+import org.mailrewind.backup.catalog.LogCoverage;
+import org.mailrewind.backup.catalog.RunCatalog;
+import org.mailrewind.backup.catalog.RunVersion;
+import org.mailrewind.backup.proto.CheckpointSummary;
+import org.mailrewind.backup.proto.Manifest;
 import org.mailrewind.backup.proto.Run;
 
 /**
- * Deletes the objects of one group that no instant from a cutoff on needs. A run drops its references before their objects go.
- *
- * @param confirmLeadership throws unless this node leads the group, since another leader may need what looks unused here
+ * One pass that deletes the objects of a group that no instant of the retention needs. It deletes only what no later version or manifest
+ * can need, so a deletion may take effect at any later time, and a checkpoint may be uploading.
  */
-record Pruner(GroupBackup backup, Runnable confirmLeadership) {
-    private static final int DELETION_BATCH_SIZE = 16;
+final class Pruner {
+    private record Expiry(String firstKeptId, String requiredManifestId) {}
 
-    /** Keeps the newest checkpoint at or before {@code cutoffMs} of the {@link RetentionClock}, and all later ones. */
-    static Run dropExpiredCheckpoints(Run run, long cutoffMs) {
-        Run.Builder result = run.toBuilder();
-        while (result.getCheckpointsCount() > 1
-                && result.getCheckpoints(1).getRetentionClockMs() <= cutoffMs
-                && result.getCheckpoints(1).getTimeMs() <= run.getCompleteMs()) {
-            result.removeCheckpoints(0);
-        }
-        return result.build();
+    private final LeaderTerm leader;
+    private final OpenRun open;
+    private final GroupBackup backup;
+    private final long cutoffMs;
+
+    Pruner(LeaderTerm leader, OpenRun open) {
+        this.leader = leader;
+        this.open = open;
+        backup = leader.backup();
+        cutoffMs = leader.retentionClock().readTimeMs()
+                - leader.options().retention().toMillis();
     }
 
-    /** {@code current} must be restorable and stored, and no checkpoint of the group may be uploading. */
-    void deleteExpiredObjects(Run current, long cutoffMs) {
-        Set<String> manifestIds = new HashSet<>();
-        List<Run> runs = backup.listRuns().stream()
-                .map(run -> run.getId().equals(current.getId()) ? current : expireRun(run, cutoffMs))
-                .toList();
-        if (!runs.contains(current)) {
-            return;
+    /**
+     * Returns false if objects remain until the next version of the run has announced their expiry.
+     *
+     * @param isUploadFailing whether to delete them without waiting for that version
+     */
+    boolean pruneStore(boolean isUploadFailing) {
+        // In this order, each block of a finished generation that is ever named again is named by a listed manifest.
+        long knownGeneration = open.getRun().getFinishedGeneration();
+        RunCatalog stored = backup.readCatalog();
+        Set<String> blockIds = backup.listBlockIds();
+        List<String> manifestIds = backup.listManifestIds();
+        List<String> logRunIds = backup.listLogRunIds();
+        leader.confirmLeadership();
+
+        RunCatalog remaining = stored.expireBefore(findFirstKeptId(stored, manifestIds, blockIds));
+        open.updateRun(run -> run.getFirstKeptId().compareTo(remaining.firstKeptId()) >= 0
+                ? run
+                : RunCatalog.dropExpiredCheckpoints(run.build(), remaining.firstKeptId()).toBuilder()
+                        .setFirstKeptId(remaining.firstKeptId()));
+        RunCatalog catalog = isUploadFailing ? remaining : stored;
+        Predicate<String> isRunUnused = id -> catalog.isRunExpired(id) || isNeverResumed(catalog, id);
+        Predicate<String> isManifestUnused =
+                id -> catalog.isManifestExpired(id) || isRunUnused.test(GroupBackup.getRunId(id));
+
+        long finishedGeneration = Math.min(
+                knownGeneration,
+                stored.runs().stream().mapToLong(Run::getFinishedGeneration).reduce(0, Math::max));
+        logRunIds.forEach(id -> deleteLog(id, isRunUnused.test(id) ? Long.MAX_VALUE : getLogStartIndex(catalog, id)));
+        manifestIds.stream().filter(isManifestUnused).forEach(backup::deleteManifest);
+        deleteBlocks(
+                catalog, manifestIds.stream().filter(isManifestUnused.negate()).toList(), blockIds, finishedGeneration);
+        deleteVersions(catalog);
+        return catalog.firstKeptId().equals(remaining.firstKeptId());
+    }
+
+    /** Returns the latest point before which all instants have expired, and which a complete checkpoint follows. */
+    private String findFirstKeptId(RunCatalog catalog, List<String> manifestIds, Set<String> blockIds) {
+        List<String> lostRunIds = catalog.listLostRunIds(manifestIds);
+        List<Expiry> expiries = new ArrayList<>();
+        boolean haveEarlierRunsExpired = true;
+        for (Run run : catalog.runs()) {
+            haveEarlierRunsExpired &= lostRunIds.stream().allMatch(id -> id.compareTo(run.getId()) > 0);
+            for (CheckpointSummary checkpoint : run.getCheckpointsList()) {
+                String manifestId = GroupBackup.getManifestId(run, checkpoint);
+                if (checkpoint.getTimeMs() > run.getCompleteMs()) {
+                    break;
+                } else if (checkpoint.getRetentionClockMs() <= cutoffMs) {
+                    expiries.add(new Expiry(manifestId, manifestId));
+                } else if (haveEarlierRunsExpired) {
+                    expiries.add(new Expiry(run.getId(), manifestId));
+                }
+            }
+            haveEarlierRunsExpired &= run.getRetentionClockMs() < cutoffMs;
         }
-        runs.forEach(run -> run.getCheckpointsList()
-                .forEach(checkpoint -> manifestIds.add(GroupBackup.getManifestId(run, checkpoint))));
-        Set<String> unusedBlockIds = new HashSet<>(backup.listBlockIds());
-        for (String id : manifestIds) {
-            backup.readManifest(id)
-                    .getFilesList()
-                    .forEach(file -> file.getBlockIdsList().forEach(unusedBlockIds::remove));
+        return expiries.stream()
+                .filter(expiry -> expiry.firstKeptId().compareTo(catalog.firstKeptId()) > 0)
+                .sorted((left, right) -> right.firstKeptId().compareTo(left.firstKeptId()))
+                .filter(expiry -> RunAudit.isCheckpointComplete(backup, expiry.requiredManifestId(), blockIds))
+                .map(Expiry::firstKeptId)
+                .findFirst()
+                .orElse("");
+    }
+
+    /** A deposed leader's run can sort after the one that continues, where {@code first_kept_id} never passes it. */
+    private boolean isNeverResumed(RunCatalog catalog, String runId) {
+        Optional<Run> own = open.findStoredRun();
+        return own.isPresent()
+                && runId.compareTo(own.get().getId()) > 0
+                && findRun(catalog, runId)
+                        .filter(run -> run.getCheckpointsCount() == 0
+                                && run.getTerm() < leader.term()
+                                && run.getRetentionClockMs() < cutoffMs)
+                        .isPresent();
+    }
+
+    private static Optional<Run> findRun(RunCatalog catalog, String runId) {
+        return catalog.runs().stream().filter(run -> run.getId().equals(runId)).findFirst();
+    }
+
+    private static long getLogStartIndex(RunCatalog catalog, String runId) {
+        return findRun(catalog, runId).map(LogCoverage::getStartIndex).orElse(0L);
+    }
+
+    private void deleteLog(String runId, long lastUnusedIndex) {
+        if (lastUnusedIndex > 0) {
+            List<LogRange> ranges = backup.listLogRanges(runId, 0)
+                    .filter(range -> range.lastIndex() <= lastUnusedIndex)
+                    .toList();
+            ranges.forEach(range -> backup.deleteLogBatch(runId, range));
         }
-        // The manifests of a missing run are what shows that it is missing, so they stay until they expire.
-        deleteObjects(
-                backup.listManifestIds().stream()
-                        .filter(id -> !manifestIds.contains(id))
-                        .filter(id -> runs.stream().anyMatch(run -> id.startsWith(run.getId()))
-                                || id.substring(id.lastIndexOf('-') + 1).compareTo(GroupBackup.formatNumber(cutoffMs))
-                                        < 0),
-                backup::deleteManifest);
-        deleteObjects(unusedBlockIds.stream(), backup::deleteBlock);
-        for (Run run : runs) {
-            long lastUnusedIndex = run.getCheckpointsCount() == 0
-                    ? Long.MAX_VALUE
-                    : run.getCheckpoints(0).getIndex();
-            deleteObjects(
-                    backup.listLogRanges(run, 0).takeWhile(range -> range.lastIndex() <= lastUnusedIndex),
-                    range -> backup.deleteLogBatch(run, range));
-            if (run.getCheckpointsCount() == 0) {
-                backup.deleteRun(run);
+    }
+
+    /** A manifest that is missing or damaged may return, and keeps every block that it could name. */
+    private void deleteBlocks(
+            RunCatalog catalog, List<String> listedManifestIds, Set<String> blockIds, long finishedGeneration) {
+        Map<String, Long> generationsByManifestId = new HashMap<>();
+        listedManifestIds.forEach(id -> generationsByManifestId.put(id, Long.MAX_VALUE));
+        for (Run run : catalog.runs()) {
+            for (CheckpointSummary checkpoint : run.getCheckpointsList()) {
+                // Release 0.4.0 records no generation, but may have reused later blocks during the upgrade.
+                generationsByManifestId.put(
+                        GroupBackup.getManifestId(run, checkpoint),
+                        checkpoint.getGeneration() == 0 ? Long.MAX_VALUE : checkpoint.getGeneration());
             }
         }
-    }
-
-    private Run expireRun(Run run, long cutoffMs) {
-        Run kept = TimeRange.findRestorable(run).isPresent() && run.getRetentionClockMs() >= cutoffMs
-                ? dropExpiredCheckpoints(run, cutoffMs)
-                : run.toBuilder().clearCheckpoints().build();
-        if (!kept.equals(run)) {
-            confirmLeadership.run();
-            backup.putRun(kept);
-        }
-        return kept;
-    }
-
-    private <T> void deleteObjects(Stream<T> objects, Consumer<T> deleter) {
-        objects.gather(Gatherers.windowFixed(DELETION_BATCH_SIZE)).forEach(batch -> {
-            confirmLeadership.run();
-            batch.forEach(deleter);
+        Set<String> unusedIds = new HashSet<>(blockIds);
+        unusedIds.removeIf(id -> GroupBackup.getBlockGeneration(id) > finishedGeneration);
+        generationsByManifestId.forEach((manifestId, generation) -> {
+            Optional<Manifest> manifest = backup.findManifest(manifestId);
+            if (manifest.isPresent()) {
+                GroupBackup.listBlockIds(manifest.get()).forEach(unusedIds::remove);
+            } else {
+                unusedIds.removeIf(id -> GroupBackup.getBlockGeneration(id) <= generation);
+            }
         });
+        unusedIds.forEach(backup::deleteBlock);
+    }
+
+    private void deleteVersions(RunCatalog catalog) {
+        Map<String, RunVersion> latestByRunId = new HashMap<>();
+        catalog.versions().forEach(version -> latestByRunId.put(version.runId(), version));
+        for (RunVersion version : catalog.versions()) {
+            if (catalog.isRunExpired(version.runId())
+                    || version.isObsoletedBy(latestByRunId.getOrDefault(version.runId(), version))) {
+                backup.deleteRun(version);
+            }
+        }
     }
 }

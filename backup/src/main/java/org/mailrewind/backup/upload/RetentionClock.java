@@ -1,26 +1,26 @@
 package org.mailrewind.backup.upload;
 
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Counts the time in which a group has had a leader, on the monotonic clock. So a jump of the wall clocks neither expires an object nor
  * keeps one. Thread-safe.
  */
 final class RetentionClock {
-    private long baseMs;
-    private long baseNanos;
+    private final LongSupplier monotonicMs;
+    private volatile long offsetMs;
 
-    RetentionClock(long startMs) {
+    RetentionClock(LongSupplier monotonicMs, long startMs) {
+        this.monotonicMs = monotonicMs;
         resumeAt(startMs);
     }
 
     /** Continues from the {@code timeMs} that an earlier leader has stored. */
-    synchronized void resumeAt(long timeMs) {
-        baseMs = timeMs;
-        baseNanos = System.nanoTime();
+    void resumeAt(long timeMs) {
+        offsetMs = timeMs - monotonicMs.getAsLong();
     }
 
-    synchronized long readTimeMs() {
-        return baseMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - baseNanos);
+    long readTimeMs() {
+        return offsetMs + monotonicMs.getAsLong();
     }
 }

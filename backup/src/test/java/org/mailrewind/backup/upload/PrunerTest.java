@@ -1,131 +1,166 @@
 package org.mailrewind.backup.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
-import org.mailrewind.backup.proto.CheckpointSummary;
-import org.mailrewind.backup.proto.LogBatch;
-import org.mailrewind.backup.proto.Manifest;
-import org.mailrewind.backup.proto.Run;
-import org.mailrewind.backup.store.DirectoryStore;
-import org.mailrewind.backup.store.EncryptedStore;
+import org.mailrewind.backup.store.BackupException;
+import org.mailrewind.backup.upload.MemoryStore.Method;
+import org.mailrewind.model.FeatureLevel;
 
-/** In these runs, entry N has the time N. */
-final class PrunerTest {
-    private GroupBackup backup;
-    private Run earlier;
-    private Run current;
+final class PrunerTest extends StoreFixture {
+    @Test
+    void cutoffKeepsTheCheckpointBeforeIt() throws IOException {
+        runCycles(RETENTION.multipliedBy(4));
 
-    @BeforeEach
-    void storeRuns(@TempDir Path directory) {
-        backup = new GroupBackup(new EncryptedStore(new DirectoryStore(directory), "key"), "cluster", "shard-0");
-        backup.store().createRootDirectory("cluster");
-        earlier = storeRun(40, 10, 20);
-        current = storeRun(100, 60, 75, 90);
+        long cutoffMs = group.nowMs - RETENTION.toMillis();
+        assertThat(getStartMs()).isBetween(cutoffMs - 2 * CHECKPOINT_INTERVAL.toMillis(), cutoffMs);
+        assertRestores(cutoffMs);
+        assertThat(listProblems()).isEmpty();
+        assertThat(store.listNames("/checkpoints/")).hasSizeBetween(3, 4);
+        // All checkpoints share the table file.
+        assertThat(store.listNames("/blocks/"))
+                .hasSize(store.listNames("/checkpoints/").size() + 1);
+        assertThat(store.listNames("/log/"))
+                .hasSizeLessThanOrEqualTo((int) ((group.nowMs - getStartMs()) / CYCLE.toMillis()));
+        assertThat(store.listNames("/runs/")).hasSizeLessThan(16);
     }
 
     @Test
-    void cutoffKeepsTheCheckpointBeforeIt() {
-        pruneAt(80, () -> {});
+    void earlierRunStaysWhileItCoversTheCutoff() throws IOException {
+        long timeMs = runCycles(3);
+        String runId = backup.getGroup(SimulatedGroup.GROUP)
+                .readCatalog()
+                .runs()
+                .getFirst()
+                .getId();
+        startNewRun();
 
-        assertThat(backup.listRuns()).singleElement().extracting(Run::getId).isEqualTo(current.getId());
-        assertThat(backup.listBlockIds()).containsExactlyInAnyOrder("shared", "block-75", "block-90");
-        assertThat(backup.listManifestIds()).hasSize(2);
-        assertThat(backup.listLogRanges(earlier, 0)).isEmpty();
-        assertThat(backup.listLogRanges(current, 0))
-                .containsExactly(new LogRange(71, 80), new LogRange(81, 90), new LogRange(91, 100));
+        runCycles(RETENTION.minus(CYCLE.multipliedBy(4)));
+        assertRestores(timeMs);
+
+        runCycles(CHECKPOINT_INTERVAL);
+        assertThat(store.listNames(runId)).isEmpty();
+        assertThat(listProblems()).isEmpty();
     }
 
     @Test
-    void earlierRunStaysWhileItCoversTheCutoff() {
-        pruneAt(35, () -> {});
+    void latestInstantOutlastsTheRetention() throws IOException {
+        long timeMs = runCycles(3);
+        interceptor = (method, name, effect) -> {
+            if (method == Method.PUT && name.contains("/checkpoints/")) {
+                throw new BackupException("cannot write " + name);
+            }
+            effect.run();
+        };
 
-        assertThat(backup.listBlockIds())
-                .containsExactlyInAnyOrder("shared", "block-20", "block-60", "block-75", "block-90");
-        assertThat(backup.listLogRanges(earlier, 0)).containsExactly(new LogRange(21, 30), new LogRange(31, 40));
+        startNewRun();
+        runCycles(RETENTION.multipliedBy(3));
+
+        assertRestores(timeMs);
     }
 
     @Test
-    void latestInstantOutlastsTheRetention() {
-        pruneAt(1000, () -> {});
+    void deposedLeaderDeletesNothing() throws IOException {
+        runCycles(RETENTION);
+        GroupUploader deposed = uploader;
+        electLeader(1);
+        List<String> names = store.listNames("");
 
-        assertThat(backup.listBlockIds()).containsExactlyInAnyOrder("shared", "block-90");
-        assertThat(backup.listLogRanges(current, 0)).containsExactly(new LogRange(91, 100));
+        group.advanceTime(2 * RETENTION.toMillis());
+
+        assertThatThrownBy(deposed::maintainStoreIfDue).hasMessageContaining("no longer leads");
+        assertThat(store.listNames("")).isEqualTo(names);
     }
 
     @Test
-    void deposedLeaderDeletesNothing() {
-        assertThatIllegalStateException()
-                .isThrownBy(() -> pruneAt(1000, () -> {
-                    throw new IllegalStateException();
-                }));
+    void lateDeletionsMissTheBlocksOfAReturningLeader() throws IOException {
+        runCycles(3);
+        List<Runnable> deletions = new ArrayList<>();
+        interceptor = (method, _, effect) -> {
+            if (method == Method.DELETE) {
+                deletions.add(effect);
+            } else {
+                effect.run();
+            }
+        };
+        electLeader(1);
+        runCycles(RETENTION.multipliedBy(2));
 
-        assertThat(backup.listBlockIds()).hasSize(6);
-        assertThat(backup.listRuns()).contains(earlier);
+        interceptor = (method, _, effect) -> {
+            if (method != Method.DELETE) {
+                effect.run();
+            }
+        };
+        electLeader(0);
+        runCycles(RETENTION);
+        int blockCount = store.listNames("/blocks/").size();
+        deletions.forEach(Runnable::run);
+
+        assertThat(store.listNames("/blocks/")).hasSizeLessThan(blockCount);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void fullStoreIsPrunedAndTheBackupResumes() throws IOException {
+        runCycles(RETENTION);
+        int capacity = store.objects().size();
+        interceptor = (method, name, effect) -> {
+            if (method == Method.PUT && store.objects().size() >= capacity) {
+                throw new BackupException("cannot write " + name + ": the store is full");
+            }
+            effect.run();
+        };
+        long fullMs = runCycles(2);
+        assertThat(backup.listRestorableRanges().getLast().endMs()).isLessThan(fullMs);
+
+        runCycles(CHECKPOINT_INTERVAL);
+
+        assertRestores(fullMs);
+    }
+
+    @Test
+    void lowDiskStopsAllCheckpointsButTheFirstOfARun() throws IOException {
+        checkDiskSpace = () -> {
+            throw new BackupException("this node lacks disk space");
+        };
+
+        assertRestores(runCycles(RETENTION));
+        assertThat(store.listNames("/checkpoints/")).hasSize(1);
+    }
+
+    @Test
+    void upgradeWritesOnlyFormat1NamesAndDeletesNothing() throws IOException {
+        group.featureLevel = FeatureLevel.RELEASE_0_4;
+        long firstMs = runCycles(3);
+        long lastMs = runCycles(RETENTION.multipliedBy(2));
+        assertThat(store.listNames("/runs/")).singleElement().asString().matches(".*/\\d{16}\\.\\w{8}");
+        assertThat(store.listNames("/checkpoints/")).allMatch(name -> name.matches(".*-\\d{16}"));
+        assertRestores(firstMs);
+
+        group.featureLevel = FeatureLevel.LATEST;
+        runCycles(3);
+
+        assertThat(backup.listRestorableRanges()).hasSize(1);
+        assertThat(getStartMs()).isGreaterThan(firstMs);
+        assertRestores(lastMs);
     }
 
     @Test
     void coverageUsesOverlapsAndNamesHoles() {
-        backup.deleteLogBatch(current, new LogRange(71, 80));
-        backup.deleteLogBatch(current, new LogRange(91, 100));
-        storeBatch(current, 65, 74);
+        List<LogRange> stored = List.of(new LogRange(81, 90), new LogRange(61, 70), new LogRange(65, 74));
 
-        assertThat(LogCoverage.listRanges(backup, current, 62))
-                .isEqualTo(List.of(
+        assertThat(LogCoverage.selectRanges(stored, 62, 100))
+                .containsExactly(
                         new LogRange(61, 70),
                         new LogRange(65, 74),
                         new LogRange(75, 80),
                         new LogRange(81, 90),
-                        new LogRange(91, 100)));
-    }
-
-    private void pruneAt(long cutoffMs, Runnable confirmLeadership) {
-        Run kept = Pruner.dropExpiredCheckpoints(current, cutoffMs);
-        backup.putRun(kept);
-        new Pruner(backup, confirmLeadership).deleteExpiredObjects(kept, cutoffMs);
-    }
-
-    private Run storeRun(long lastIndex, long... checkpointIndexes) {
-        Run.Builder run = Run.newBuilder()
-                .setId(backup.createRunId(0))
-                .setLastIndex(lastIndex)
-                .setCompleteMs(lastIndex)
-                .setRetentionClockMs(lastIndex);
-        for (long index : checkpointIndexes) {
-            CheckpointSummary checkpoint = CheckpointSummary.newBuilder()
-                    .setIndex(index)
-                    .setTimeMs(index)
-                    .setRetentionClockMs(index)
-                    .build();
-            List<String> blockIds = List.of("shared", "block-" + index);
-            blockIds.forEach(id -> backup.putBlock(id, new byte[1]));
-            backup.putManifest(
-                    GroupBackup.getManifestId(run.addCheckpoints(checkpoint).build(), checkpoint),
-                    Manifest.newBuilder()
-                            .addFiles(Manifest.File.newBuilder().addAllBlockIds(blockIds))
-                            .build());
-        }
-        for (long index = checkpointIndexes[0]; index < lastIndex; index += 10) {
-            storeBatch(run.build(), index + 1, index + 10);
-        }
-        backup.putRun(run.build());
-        return run.build();
-    }
-
-    private void storeBatch(Run run, long firstIndex, long lastIndex) {
-        backup.putLogBatch(
-                run,
-                LogBatch.newBuilder()
-                        .setFirstIndex(firstIndex)
-                        .setLastIndex(lastIndex)
-                        .build());
+                        new LogRange(91, 100));
     }
 }

@@ -71,7 +71,8 @@ final class BackupCommands extends BaseCommand {
         while (!isComplete(status, requiredEnd)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new IOException(
-                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`");
+                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`"
+                                + formatBackupWarnings());
             }
             Thread.sleep(POLL_INTERVAL);
             status = getClient().get(Resource.of("backup"));
@@ -79,6 +80,18 @@ final class BackupCommands extends BaseCommand {
             requiredEnd = Collections.min(List.of(requiredEnd, getLatestLeaderTime(status)));
         }
         printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+    }
+
+    /** They have the store's own errors. */
+    private String formatBackupWarnings() throws IOException, InterruptedException {
+        return getClient()
+                .getClusterStatus()
+                .path("warnings")
+                .valueStream()
+                .map(JsonNode::asText)
+                .filter(warning -> warning.contains(": the backup "))
+                .map(warning -> "; " + warning)
+                .collect(Collectors.joining());
     }
 
     /** The leaders' times can differ from that of the node that answered. */

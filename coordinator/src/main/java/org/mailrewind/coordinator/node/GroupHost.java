@@ -139,6 +139,15 @@ final class GroupHost implements ShardReplicas {
         raft.deleteGroup(COORDINATOR_GROUP_ID);
     }
 
+    /** Deletes one replica of a node on which none has started. */
+    void deleteStoppedGroup(int group) throws IOException {
+        if (group == Topologies.COORDINATOR_GROUP) {
+            raft.deleteGroup(COORDINATOR_GROUP_ID);
+        } else {
+            shards.delete(group);
+        }
+    }
+
     void stopCoordinator() {
         raft.stopGroup(COORDINATOR_GROUP_ID);
         findCoordinator().ifPresent(Coordinator::detach);

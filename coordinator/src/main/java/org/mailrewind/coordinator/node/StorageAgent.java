@@ -44,6 +44,7 @@ import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
+import org.mailrewind.raft.disk.DiskOperation;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
@@ -130,7 +131,6 @@ public final class StorageAgent implements AutoCloseable {
         coordinatorThread = new ThreadScheduler("coordinator", clock);
         unfinishedRestore = new UnfinishedRestore(options.directory());
         topologyStore = new TopologyStore(options.directory(), raft.getAddress(), topology -> {
-            unfinishedRestore.clearMarker();
             raft.setInstallationId(InstallationCheck.getEffectiveId(topology, raft.getAddress()));
             shardMap = Topologies.toShardMap(topology);
             shardClient.updateShardMap(shardMap);
@@ -153,8 +153,8 @@ public final class StorageAgent implements AutoCloseable {
                 shards,
                 raft,
                 new Coordinator.Options(coordinatorThread, shardClient, topologyStore::get, options.rebuildDelay()));
-        unfinishedRestore.discardReplicas(groupHost);
-        startedWithReplicas = !groupHost.list().isEmpty();
+        startedWithReplicas =
+                !unfinishedRestore.isAwaitingTopology() && !groupHost.list().isEmpty();
         reconciler = new ReplicaReconciler(raft.getAddress(), groupHost, slowNodes, replicaThread::getMonotonicMs);
         shards.setExpiryPause(awaitedShards::mayBeAwaited);
         writeDeferrals = new WriteDeferrals(options.directory(), shards::setWritesDeferred);
@@ -230,13 +230,22 @@ public final class StorageAgent implements AutoCloseable {
         initializer.checkDirectsRestore();
     }
 
-    /** Deletes the replicas of an earlier attempt. Those that follow are discarded if the node restarts without a topology. */
-    public void beginRestore() {
+    /** Deletes the replicas of an earlier restore. Those that follow are discarded unless the topology has {@code installationId}. */
+    public void beginRestore(String installationId) {
+        prepareRestore(() -> unfinishedRestore.beginRestore(groupHost, installationId));
+    }
+
+    /** Deletes the replica of {@code group} that an earlier attempt of this restore has left. */
+    public void beginGroupRestore(int group) {
+        prepareRestore(() -> groupHost.deleteStoppedGroup(group));
+    }
+
+    private void prepareRestore(DiskOperation deletion) {
         if (getTopology().getEpoch() > 0 || startedWithReplicas) {
             throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, "this node belongs to a cluster");
         }
         try {
-            unfinishedRestore.beginAttempt(groupHost);
+            deletion.run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -379,6 +388,7 @@ public final class StorageAgent implements AutoCloseable {
             // Read first, so that the topology includes the answers of the other seeds.
             List<NodeAddress> silentSeeds = discovery.listSilentSeeds();
             Topology topology = getTopology();
+            unfinishedRestore.endRestore(groupHost, topology);
             identity.recordTopology(topology);
             if (identity.wasListed()) {
                 reconciler.reconcile(topology, silentSeeds);
@@ -519,7 +529,7 @@ public final class StorageAgent implements AutoCloseable {
         TopologyResponse.Builder response = discovery
                 .describeConfiguration()
                 .setHoldsReplicas(startedWithReplicas)
-                .setHoldsUnfinishedRestore(unfinishedRestore.exists());
+                .setHoldsUnfinishedRestore(unfinishedRestore.hasBegunSinceStart());
         Topology topology = getTopology();
         if (topology.getEpoch() > request.getKnownEpoch()) {
             response.setTopology(topology);

@@ -1,0 +1,112 @@
+package org.mailrewind.backup.catalog;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.mailrewind.backup.proto.Run;
+import org.mailrewind.backup.store.BackupException;
+
+/**
+ * The runs of one group, as the store had them at one time.
+ *
+ * @param runs the highest readable version of each run that has not expired, without its expired checkpoints; oldest first
+ * @param versions all that were listed, in order
+ * @param firstKeptId the highest {@code first_kept_id} of any run
+ */
+public record RunCatalog(List<Run> runs, List<RunVersion> versions, String firstKeptId) {
+    private static final int MAX_LISTING_COUNT = 3;
+
+    static RunCatalog readCatalog(GroupBackup backup) {
+        for (int listingCount = 1; ; listingCount++) {
+            List<RunVersion> versions = backup.listRunVersions();
+            TreeMap<String, Run> runsById = new TreeMap<>();
+            boolean isOutdated = false;
+            for (RunVersion version : versions.reversed()) {
+                if (!runsById.containsKey(version.runId())) {
+                    try {
+                        Optional<Run> run = backup.findRun(version);
+                        run.ifPresent(found -> runsById.put(version.runId(), found));
+                        isOutdated |= run.isEmpty();
+                    } catch (BackupException.DamagedException _) {
+                        // The previous version stands in. A verification names this one.
+                    }
+                }
+            }
+            if (!isOutdated || listingCount == MAX_LISTING_COUNT) {
+                String firstKeptId = runsById.values().stream()
+                        .map(Run::getFirstKeptId)
+                        .max(String::compareTo)
+                        .orElse("");
+                return new RunCatalog(new ArrayList<>(runsById.values()), versions, "").expireBefore(firstKeptId);
+            }
+        }
+    }
+
+    /** Returns the catalog without what sorts before {@code id}, which is that of a manifest or a run. */
+    public RunCatalog expireBefore(String id) {
+        String keptId = Collections.max(List.of(id, firstKeptId));
+        return new RunCatalog(
+                runs.stream()
+                        .filter(run -> !isRunExpired(run.getId(), keptId))
+                        .map(run -> dropExpiredCheckpoints(run, keptId))
+                        .toList(),
+                versions,
+                keptId);
+    }
+
+    /** Returns {@code run} without the checkpoints before {@code keptId}. */
+    public static Run dropExpiredCheckpoints(Run run, String keptId) {
+        return run.toBuilder()
+                .clearCheckpoints()
+                .addAllCheckpoints(run.getCheckpointsList().stream()
+                        .filter(checkpoint ->
+                                GroupBackup.getManifestId(run, checkpoint).compareTo(keptId) >= 0)
+                        .toList())
+                .build();
+    }
+
+    public boolean isRunExpired(String runId) {
+        return isRunExpired(runId, firstKeptId);
+    }
+
+    private static boolean isRunExpired(String runId, String keptId) {
+        return runId.compareTo(keptId) < 0 && !keptId.startsWith(runId);
+    }
+
+    public boolean isManifestExpired(String manifestId) {
+        return manifestId.compareTo(firstKeptId) < 0;
+    }
+
+    /** Returns the manifests that the runs name. */
+    public List<String> listManifestIds() {
+        return runs.stream()
+                .flatMap(run ->
+                        run.getCheckpointsList().stream().map(checkpoint -> GroupBackup.getManifestId(run, checkpoint)))
+                .toList();
+    }
+
+    /**
+     * Returns the runs that have an unexpired manifest but no readable version, in order.
+     *
+     * @param manifestIds must have been listed before the catalog was read
+     */
+    public List<String> listLostRunIds(List<String> manifestIds) {
+        Set<String> runIds = runs.stream().map(Run::getId).collect(Collectors.toSet());
+        return manifestIds.stream()
+                .filter(id -> !isManifestExpired(id))
+                .map(GroupBackup::getRunId)
+                .filter(id -> !runIds.contains(id))
+                .distinct()
+                .toList();
+    }
+
+    public List<RunVersion> listVersions(String runId) {
+        return versions.stream()
+                .filter(version -> version.runId().equals(runId))
+                .toList();
+    }
+}

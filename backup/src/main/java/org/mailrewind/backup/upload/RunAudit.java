@@ -1,0 +1,71 @@
+package org.mailrewind.backup.upload;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
+import org.mailrewind.backup.catalog.LogCoverage;
+import org.mailrewind.backup.proto.CheckpointSummary;
+import org.mailrewind.backup.proto.Run;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares a run with the store's listings, so that later instants do not depend on a missing object. */
+final class RunAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(RunAudit.class);
+
+    private RunAudit() {}
+
+    /**
+     * Marks the checkpoints that lack an object, unmarks those whose objects have returned, and abandons a run whose latest instant
+     * lacks a log batch. Of the earlier checkpoints, only the manifests are checked.
+     *
+     * @return the number of listed objects
+     */
+    static int auditRun(GroupBackup backup, OpenRun open) {
+        Run run = open.getRun();
+        if (run.getCheckpointsCount() == 0) {
+            return 0;
+        }
+        List<String> manifestIds = backup.listManifestIds();
+        Set<String> blockIds = backup.listBlockIds();
+        Map<String, Boolean> isIncompleteById = new HashMap<>();
+        long logStartIndex = run.getCheckpointsList().getLast().getIndex();
+        boolean hasLaterComplete = false;
+        for (CheckpointSummary checkpoint : run.getCheckpointsList().reversed()) {
+            String id = GroupBackup.getManifestId(run, checkpoint);
+            boolean isComplete = (hasLaterComplete && !checkpoint.getIsIncomplete())
+                    ? manifestIds.contains(id)
+                    : isCheckpointComplete(backup, id, blockIds);
+            if (isComplete && !hasLaterComplete) {
+                hasLaterComplete = true;
+                logStartIndex = checkpoint.getIndex();
+            }
+            isIncompleteById.put(id, !isComplete);
+        }
+        open.updateRun(builder -> {
+            for (CheckpointSummary.Builder checkpoint : builder.getCheckpointsBuilderList()) {
+                checkpoint.setIsIncomplete(
+                        isIncompleteById.getOrDefault(GroupBackup.getManifestId(run, checkpoint.build()), false));
+            }
+            return builder;
+        });
+        Set<LogRange> ranges =
+                Set.copyOf(backup.listLogRanges(run.getId(), logStartIndex).toList());
+        if (!ranges.containsAll(LogCoverage.selectRanges(ranges, logStartIndex, run.getLastIndex()))) {
+            LOG.warn(
+                    "backup.url lacks log batches of {}, so a new run begins; `backup verify` names them",
+                    backup.groupId());
+            open.abandonRun();
+        }
+        return blockIds.size() + ranges.size();
+    }
+
+    static boolean isCheckpointComplete(GroupBackup backup, String manifestId, Set<String> blockIds) {
+        return backup.findManifest(manifestId)
+                .filter(manifest -> GroupBackup.listBlockIds(manifest).allMatch(blockIds::contains))
+                .isPresent();
+    }
+}

@@ -1,0 +1,170 @@
+package org.mailrewind.backup.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A missing or damaged object is named, and costs only the instants that need it. */
+final class LostObjectTest extends StoreFixture {
+    private Map<String, byte[]> removeObjects(List<String> names) {
+        assertThat(names).isNotEmpty();
+        return names.stream().collect(Collectors.toMap(Function.identity(), store.objects()::remove));
+    }
+
+    private void damageObjects(List<String> names) {
+        assertThat(names).isNotEmpty();
+        names.forEach(name -> store.objects().get(name)[0] ^= 1);
+    }
+
+    @Test
+    void missingManifestIsReportedAndReturnsWithItsInstants() throws IOException {
+        long timeMs = runCycles(3);
+        String manifest = store.listNames("/checkpoints/").getFirst();
+        Map<String, byte[]> removed = removeObjects(List.of(manifest));
+
+        electLeader(1);
+        runCycles(CHECKPOINT_INTERVAL);
+        assertThat(listProblems()).containsExactly(manifest + " is missing");
+        assertThat(uploader.findWarning()).isPresent();
+        assertThat(getStartMs()).isGreaterThan(timeMs);
+        assertRestoresEverything();
+
+        store.objects().putAll(removed);
+        assertRestores(timeMs);
+        runCycles(2);
+        assertThat(listProblems()).isEmpty();
+        assertThat(uploader.findWarning()).isEmpty();
+        assertThat(getStartMs()).isLessThan(timeMs);
+    }
+
+    @Test
+    void missingRunKeepsItsBlocksAndItsLog() throws IOException {
+        long timeMs = runCycles(4);
+        Map<String, byte[]> removed = removeObjects(store.listNames("/runs/"));
+
+        electLeader(1);
+        runCycles(CHECKPOINT_INTERVAL);
+        assertThat(listProblems()).singleElement().asString().contains("/runs/", "is missing");
+        assertRestoresEverything();
+
+        store.objects().putAll(removed);
+        assertRestores(timeMs);
+    }
+
+    @Test
+    void storeWithoutTheLatestBlocksConfirmsNothingBeforeANewCheckpoint() throws IOException {
+        runCycles(3);
+        removeObjects(store.listNames("/blocks/"));
+
+        electLeader(0);
+        uploader.uploadLog();
+        assertThat(backup.listRestorableRanges()).isEmpty();
+
+        assertRestores(runCycles(2));
+    }
+
+    @Test
+    void restoreFallsBackToAnEarlierCheckpoint() throws IOException {
+        runCycles(3);
+        List<String> earlierBlocks = store.listNames("/blocks/");
+        long timeMs = runCycles(CHECKPOINT_INTERVAL);
+
+        damageObjects(store.listNames("/blocks/").stream()
+                .filter(name -> !earlierBlocks.contains(name))
+                .toList());
+
+        assertRestores(timeMs);
+        assertRestoresEverything();
+    }
+
+    @Test
+    void missingLogBatchCostsOnlyTheInstantsUntilTheNextRun() throws IOException {
+        long timeMs = runCycles(3);
+        runCycles(1);
+        String batch = store.listNames("/log/").getLast();
+        removeObjects(List.of(batch));
+
+        runCycles(4);
+
+        assertThat(listProblems()).containsExactly(batch + " is missing");
+        assertRestores(timeMs);
+        assertRestoresEverything();
+    }
+
+    @Test
+    void lostLatestVersionsLoseNoCommand() throws IOException {
+        runCycles(20);
+        List<String> versions = store.listNames("/runs/");
+
+        removeObjects(versions.subList(versions.size() - 3, versions.size() - 1));
+        damageObjects(List.of(versions.getLast()));
+
+        assertRestoresEverything();
+        assertThat(listProblems()).singleElement().asString().contains(versions.getLast());
+    }
+
+    @Test
+    void damagedEarlierRunBlocksNeitherRestoresNorUploads() throws IOException {
+        long lostMs = runCycles(3);
+        List<String> versions = store.listNames("/runs/");
+        startNewRun();
+        String block = store.listNames("/blocks/").stream()
+                .filter(name -> name.endsWith("-2"))
+                .findFirst()
+                .orElseThrow();
+        damageObjects(versions);
+
+        electLeader(1);
+        assertRestores(runCycles(2));
+        assertRestoresEverything();
+        assertThatThrownBy(() -> assertRestores(lostMs)).hasMessageContaining(versions.getLast());
+
+        damageObjects(List.of(block));
+        assertThat(listProblems()).hasSize(versions.size() + 1).anyMatch(problem -> problem.startsWith(block));
+    }
+
+    @Test
+    void lostLatestRunIsNotSilentlySkipped() throws IOException {
+        runCycles(3);
+        List<String> earlierVersions = store.listNames("/runs/");
+        startNewRun();
+
+        removeObjects(store.listNames("/runs/").stream()
+                .filter(name -> !earlierVersions.contains(name))
+                .toList());
+
+        assertThatThrownBy(() -> group.restoreCommands(backup, OptionalLong.empty()))
+                .hasMessageContaining("is missing");
+    }
+
+    @Test
+    void damagedDescriptorAndMarkerAreNamedAndBlockNothing() throws IOException {
+        String storeId = backup.createStoreMarker();
+        runCycles(3);
+
+        damageObjects(List.of("cluster/cluster", "cluster/markers/" + storeId));
+
+        backup.checkStoreMarker(storeId);
+        assertThat(backup.listRestorableRanges()).hasSize(1);
+        assertThat(listProblems()).hasSize(2);
+    }
+
+    @Test
+    void copyThatReadsLongAfterItsListingHasTheRun() throws IOException {
+        runCycles(40);
+        List<String> listedNames = List.copyOf(store.objects().keySet());
+        List<Long> listedCommands = group.listCommands();
+        runCycles(12);
+
+        store.objects().keySet().retainAll(listedNames);
+
+        assertThat(group.restoreCommands(backup, OptionalLong.empty())).isEqualTo(listedCommands);
+    }
+}
