@@ -34,12 +34,16 @@ record PathArgument(String address, Map<String, String> parameters) {
         if (address.startsWith("@")) {
             address = address.substring(address.indexOf(':') + 1);
         }
-        if (address.getBytes(UTF_8).length > MAX_ADDRESS_BYTES
-                || address.chars().anyMatch(value -> Character.isISOControl(value) || value == 0xFFFD)) {
+        if (!isValidAddress(address)) {
             throw new CommandException(Reply.createSyntaxError(
                     "An address must be UTF-8 of at most " + MAX_ADDRESS_BYTES + " bytes, without control characters"));
         }
         return new PathArgument(address, parseParameters(rest.substring(bracketed ? end + 1 : end)));
+    }
+
+    static boolean isValidAddress(String address) {
+        return address.getBytes(UTF_8).length <= MAX_ADDRESS_BYTES
+                && address.chars().noneMatch(value -> Character.isISOControl(value) || value == 0xFFFD);
     }
 
     /** Returns the index of the first space or closing bracket outside quotes, or 0 if a quote is not closed. */

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.security.BlockingConnection;
@@ -18,6 +20,8 @@ import org.mailrewind.security.Protocol;
  */
 public final class SocketmapServer implements Protocol {
     private static final String REQUEST_PREFIX = "recipients ";
+    private static final String NOT_FOUND = "NOTFOUND ";
+    private static final int MAX_LOOKUP_COUNT = 16;
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -50,11 +54,34 @@ public final class SocketmapServer implements Protocol {
         }
     }
 
-    private String answerRequest(String request) {
+    String answerRequest(String request) {
         if (!request.startsWith(REQUEST_PREFIX)) {
             return "PERM the only map is named " + REQUEST_PREFIX.strip();
         }
-        String address = request.substring(REQUEST_PREFIX.length());
+        String key = request.substring(REQUEST_PREFIX.length());
+        return listUnfoldedKeys(key).stream()
+                .filter(PathArgument::isValidAddress)
+                .map(this::lookUpAddress)
+                .filter(answer -> !answer.equals(NOT_FOUND))
+                .findFirst()
+                .orElse(NOT_FOUND);
+    }
+
+    /** Postfix asks for the case-folded address, in which each ß has become "ss". The key itself comes first. */
+    private static List<String> listUnfoldedKeys(String key) {
+        List<String> keys = new ArrayList<>(List.of(key));
+        for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+            String text = keys.get(keyIndex);
+            for (int index = text.indexOf("ss", text.lastIndexOf('ß') + 1);
+                    index >= 0 && keys.size() < MAX_LOOKUP_COUNT;
+                    index = text.indexOf("ss", index + 1)) {
+                keys.add(text.substring(0, index) + 'ß' + text.substring(index + 2));
+            }
+        }
+        return keys;
+    }
+
+    private String lookUpAddress(String address) {
         return switch (RecipientResolver.resolve(client, hostName, address, CHECK)
                 .join()) {
             case RecipientResolver.Recipient _ -> "OK exists";
@@ -62,7 +89,7 @@ public final class SocketmapServer implements Protocol {
                 "TEMP " + deferral.reply().text();
             case RecipientResolver.Refusal refusal ->
                 refusal.reply().equals(Reply.NO_SUCH_MAILBOX)
-                        ? "NOTFOUND "
+                        ? NOT_FOUND
                         : "TEMP " + refusal.reply().text();
         };
     }
