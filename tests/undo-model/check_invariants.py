@@ -12,8 +12,8 @@ from multiprocessing import Pool
 from typing import Callable
 
 from mailbox_driver import Driver, Selection, list_contents
-from mailbox_model import (DELETED, DISPOSAL_FOLDERS, FLAGGED, INBOX, JUNK, PERMANENT_FOLDERS, SEEN, Kind, Mailbox, Repair, Rule,
-                           Script, Target)
+from mailbox_model import (DELETED, DISPOSAL_FOLDERS, FLAGGED, INBOX, JUNK, PERMANENT_FOLDERS, REMOVALS, SEEN, Kind, Mailbox, Repair,
+                           Rule, Script, Target)
 from test_examples import ALL_CASES, run_steps
 
 USER_FOLDERS = ("Work", "Old", "Bin")
@@ -42,6 +42,10 @@ def list_family_ids(mailbox: Mailbox) -> set[int]:
     return {family_id for family_id, _ in list_placements(mailbox)}
 
 
+def list_content_ids(mailbox: Mailbox) -> set[int]:
+    return {message.content for _, _, message in list_contents(mailbox)}
+
+
 def list_revoked_family_ids(mailbox: Mailbox) -> set[int]:
     return {position for position, _ in mailbox.find_revoked_ids()} & mailbox.history[-1].families.keys()
 
@@ -55,6 +59,7 @@ class RandomDriver(Driver):
     def __init__(self, seed: int, disabled_rules: frozenset[Rule]) -> None:
         super().__init__(disabled_rules)
         self.random = random.Random(seed)
+        self.altered_probability = 0.3
 
     def draw_script(self, is_user_script: bool = False) -> Script:
         draw = self.random
@@ -92,9 +97,9 @@ class RandomDriver(Driver):
                 self.execute_command(Kind.ADD_FLAGS, named, flags=[SEEN if idiom == "mark-read" else FLAGGED])
             case _ if named[0].is_forwarded:
                 pass
-            case "append-move":
-                self.append_copy(named[0], destination, changes_bytes=self.random.random() < 0.3)
-                self.delete_messages(named[:1])
+            case "append" | "append-move":
+                self.append_copy(named[0], destination, changes_bytes=self.random.random() < self.altered_probability)
+                self.delete_messages(named[:1] if idiom == "append-move" else ())
             case "open":
                 self.open_message(named[0])
             case _:
@@ -218,10 +223,37 @@ def check_listed_mail(driver: RandomDriver) -> None:
     driver.actor = "owner"
     for folder in sorted(driver.get_folders()):
         driver.execute_command(Kind.FETCH, driver.select_messages(folder))
-    family_ids = list_family_ids(driver.mailbox)
+    content_ids = list_content_ids(driver.mailbox)
     for _ in range(2):
         driver.commit_repair(driver.draw_repair())
-        require_invariant(family_ids - list_revoked_family_ids(driver.mailbox) <= list_family_ids(driver.mailbox), "listed mail is not lost")
+        require_invariant(content_ids - list_revoked_family_ids(driver.mailbox) <= list_content_ids(driver.mailbox), "listed mail is not lost")
+
+
+def check_shown_bytes(driver: RandomDriver) -> None:
+    """No undo takes the last message of bytes that a client was shown, unless it replays a deletion of that message."""
+    driver.altered_probability = 0.8
+    driver.deliver_email(driver.draw_script())
+    for _ in range(driver.random.randint(2, 14)):
+        if (value := driver.random.random()) < 0.25:
+            before = driver.mailbox.history[-1]
+            shown = {(item.message_id, item.content) for record in driver.mailbox.history for item in record.verb.named
+                     if (record.verb.kind is Kind.FETCH or record.verb.actor == "owner") and item.message_id in before.families[item.family_id].messages}
+            driver.commit_repair(driver.draw_repair())
+            require_invariant({content for _, content in shown} - list_revoked_family_ids(driver.mailbox) <= list_content_ids(driver.mailbox)
+                              | list_deleted_content_ids(driver.mailbox), "shown bytes are not lost")
+        elif value < 0.5 and (named := driver.draw_selection(ALL_FOLDERS)):
+            driver.actor = driver.random.choice(("owner", "X"))
+            driver.run_message_idiom(driver.random.choice(("append-move", "append", "fetch")), named, driver.random.choice((INBOX, JUNK, "Archive")))
+        else:
+            driver.run_any_action(("owner", "X"), delivers_email=False)
+
+
+def list_deleted_content_ids(mailbox: Mailbox) -> set[int]:
+    """Returns the bytes whose last live message a removal in force has taken."""
+    plan = mailbox.compute_plan(1)
+    return {item.content for position, record in enumerate(mailbox.history) for item in record.verb.named
+            if record.verb.kind in REMOVALS and not plan[position].is_cancelled
+            and all(message.content != item.content or key == item.message_id for key, message in record.families[item.family_id].messages.items())}
 
 
 def check_remaining_message(driver: RandomDriver) -> None:
@@ -244,7 +276,11 @@ def check_cancellation(driver: RandomDriver) -> None:
         driver.run_any_action(("intruder",), delivers_email=False)
     exact = driver.mailbox.create_copy()
     exact.run_undo(driver.create_repair(cancelled_actor="intruder"))
-    require_invariant([entry for entry in list_contents(exact) if entry[0] in family_ids] == before, "cancellation restores the messages")
+    original_contents = {message.content for _, _, message in before}
+    # An upload with other bytes that the intruder has fetched stays in Junk, like a new email.
+    require_invariant([(family_id, key, message) for family_id, key, message in list_contents(exact)
+                       if family_id in family_ids and (message.content in original_contents or message.folder != JUNK)] == before,
+                      "cancellation restores the messages")
     driver.actor = "owner"
     marked_folders = driver.random.sample(ALL_FOLDERS, driver.random.choice((0, 3)))
     for folder in marked_folders:
@@ -252,7 +288,6 @@ def check_cancellation(driver: RandomDriver) -> None:
     for folder in sorted(DISPOSAL_FOLDERS):
         driver.delete_messages(driver.select_messages(folder))
     driver.commit_repair(driver.create_repair(cancelled_actor="intruder"))
-    original_contents = {message.content for _, _, message in before}
     # A cancelled copy that the owner marks read can stay in place of its source, so the folder is then not compared.
     expected, actual = ({(family_id, None if marked_folders else message.folder) for family_id, _, message in contents
                          if message.is_kept() and message.content in original_contents} for contents in (before, list_contents(driver.mailbox)))
@@ -362,8 +397,9 @@ def check_move_idioms(driver: RandomDriver) -> None:
 
 
 CHECKS: tuple[Callable[[RandomDriver], None], ...] = (
-    check_misfiled_mail, check_any_undo, check_listed_mail, check_remaining_message, check_cancellation, check_second_upload,
-    check_cancelled_import, check_commit_order, check_upgrade, check_revert_after_upgrade, check_deliberate_deletion, check_move_idioms)
+    check_misfiled_mail, check_any_undo, check_listed_mail, check_shown_bytes, check_remaining_message, check_cancellation,
+    check_second_upload, check_cancelled_import, check_commit_order, check_upgrade, check_revert_after_upgrade, check_deliberate_deletion,
+    check_move_idioms)
 
 
 def find_violations(seed: int, disabled_rules: frozenset[Rule] = frozenset()) -> list[str]:

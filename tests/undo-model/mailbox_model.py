@@ -55,9 +55,11 @@ class Rule(Enum):
     PURGE_NEEDS_FOLDER = auto()
     FLAGGING_MOVES = auto()
     TRANSFER_CLEARS_DELETED = auto()
-    OTHER_BYTES_STAY_MISSING = auto()
+    OTHER_BYTES_ARE_REINSTATED = auto()
+    OTHER_BYTES_SAVE_IMAGES = auto()
     SUBSTITUTION = auto()
     REINSTATEMENT = auto()
+    REINSTATEMENT_KEEPS_FLAGS = auto()
     REVOCATION = auto()
     REPLACEMENT = auto()
     GUARD_AT_DELIVERY = auto()
@@ -80,7 +82,11 @@ class Rule(Enum):
     RELIANCE = auto()
     RELIANCE_ON_KEPT_MESSAGE = auto()
     RELIANCE_ON_EDITION = auto()
+    RELIANCE_ON_EQUAL_BYTES = auto()
     SEVERAL_MESSAGES = auto()
+    IMAGE_OUTSIDE_HOME = auto()
+    IMAGE_OF_REMOVED_MESSAGE = auto()
+    EXCESS_PREFERS_UNMATCHED = auto()
     DUPLICATE_LIMIT = auto()
     LIMIT_KEEPS_EXISTING_DUPLICATES = auto()
 
@@ -235,6 +241,7 @@ class FamilyTimeline:
         self.limits = initial.count_messages()
         self.last_removed: tuple[MessageId, Message] | None = None
         self.saved_images: dict[MessageId, Message] = {}
+        self.removed_image_ids: set[MessageId] = set()  # The images whose messages an earlier cutover removed live.
 
     def is_enabled(self, rule: Rule) -> bool:
         return rule not in self.disabled_rules
@@ -259,10 +266,11 @@ class FamilyTimeline:
             self.saved_images = {key: image for key, image in self.saved_images.items() if self.messages.get(key) != after.messages.get(key)}
         elif not step.is_cancelled:
             self.apply_verb(position, verb, named, step, record.step, before)
+        self.removed_image_ids &= self.saved_images.keys()
         guard_rule = (Rule.GUARD_AT_CANCELLED_VERB if step.is_cancelled else Rule.GUARD_AT_CUTOVER if verb.kind is Kind.CUTOVER
                       else Rule.GUARD_AT_DELIVERY if verb.kind is Kind.DELIVER else None)
         if guard_rule and self.is_enabled(guard_rule):
-            self.start_guard(previous_messages, before, after)
+            self.start_guard(previous_messages, before, after, verb, step)
         if after.list_kept_ids() and self.is_enabled(Rule.RETURN_IN_REPLAY):
             self.return_message()
         if (named or deletes_edition) and verb.is_deletion() and not step.is_cancelled and self.is_enabled(Rule.RELIANCE):
@@ -311,7 +319,8 @@ class FamilyTimeline:
         if (image := self.saved_images.get(message_id)) and not is_skipped and (
                 verb.is_opening or (verb.kind in TRANSFERS and verb.folder not in DISPOSAL_FOLDERS)
                 or (item.is_forwarded and verb.kind is Kind.ADD_FLAGS and DELETED in verb.flags)
-                or (verb.is_deletion() and verb.kind is not Kind.EXPUNGE and item.observed_folder in (INBOX, image.folder))):
+                or (verb.is_deletion() and verb.kind is not Kind.EXPUNGE
+                    and (item.observed_folder == image.folder or (item.observed_folder == INBOX and message_id not in self.removed_image_ids)))):
             del self.saved_images[message_id]
         if item.is_forwarded and verb.is_deletion() and message.is_kept() and self.is_enabled(Rule.GUARD_AT_FORWARDED_DELETION):
             self.state.guard = self.state.guard or Guard(message.folder, SEEN in message.flags, is_from_forwarding=True)
@@ -344,22 +353,36 @@ class FamilyTimeline:
                       if message.content == content and message_id not in live.messages and message_id[0] != excluded_position]
         return min(candidates)[1] if candidates else None
 
+    def has_content(self, content: int) -> bool:
+        return any(message.content == content for message in self.messages.values())
+
     def supply_missing_message(self, verb: Verb, item: NamedMessage, live: Family, folders: frozenset[str]) -> None:
         """Rule 5."""
-        if verb.kind in REMOVALS or (verb.kind is Kind.FETCH and (self.messages or self.state.guard)):
+        has_content = self.has_content(item.content)
+        awaits_return = not self.messages and self.state.guard and self.last_removed and self.last_removed[1].content == item.content
+        if verb.kind in REMOVALS or (verb.kind is Kind.FETCH and (has_content or awaits_return)):
             return
-        if not self.messages:
+        if not has_content:
             self.return_message()
-        if self.messages and all(message.content != item.content for message in self.messages.values()) and self.is_enabled(Rule.OTHER_BYTES_STAY_MISSING):
-            return
+            has_content = self.has_content(item.content)
+        if self.messages and not has_content:
+            if not self.is_enabled(Rule.OTHER_BYTES_ARE_REINSTATED):
+                return
+            if self.is_enabled(Rule.OTHER_BYTES_SAVE_IMAGES):
+                self.saved_images.update({key: self.messages[key] for key in self.state.list_kept_ids()
+                                          if key not in live.list_kept_ids() or live.messages[key].folder != self.messages[key].folder})
         unmatched_id = self.find_unmatched_id(item.content, item.observed_folder, live)
         if unmatched_id and self.is_enabled(Rule.SUBSTITUTION):
             self.messages[item.message_id] = self.messages.pop(unmatched_id)
             if unmatched_id in self.saved_images:
                 self.saved_images[item.message_id] = self.saved_images.pop(unmatched_id)
+            if unmatched_id in self.removed_image_ids:
+                self.removed_image_ids = self.removed_image_ids - {unmatched_id} | {item.message_id}
         elif self.is_enabled(Rule.REINSTATEMENT):
-            folder = item.observed_folder if self.messages and item.observed_folder in folders else JUNK
-            self.messages[item.message_id] = Message(item.content, folder)
+            folder = item.observed_folder if has_content and item.observed_folder in folders else JUNK
+            flags = {flag for message in self.messages.values() for flag in message.flags
+                     if message.content == item.content and self.is_enabled(Rule.REINSTATEMENT_KEEPS_FLAGS)}
+            self.messages[item.message_id] = Message(item.content, folder, live.messages[item.message_id].flags & flags - {DELETED})
 
     def add_message(self, message_id: MessageId, message: Message, live: Family) -> None:
         """Rule 6."""
@@ -369,7 +392,7 @@ class FamilyTimeline:
             self.saved_images.pop(unmatched_id, None)
         self.messages[message_id] = message
 
-    def start_guard(self, previous_messages: dict[MessageId, Message], before: Family, after: Family) -> None:
+    def start_guard(self, previous_messages: dict[MessageId, Message], before: Family, after: Family, verb: Verb, step: PlanStep) -> None:
         """Rule 7. `before` and `after` are the live family around the record."""
         def get_kept_folders(family: Family) -> dict[MessageId, str]:
             return {message_id: family.messages[message_id].folder for message_id in family.list_kept_ids()}
@@ -381,8 +404,13 @@ class FamilyTimeline:
         for message_id, folder in kept_folders.items():
             if live_folders.get(message_id) != folder:
                 self.state.guard = self.state.guard or Guard(folder, SEEN in self.messages[message_id].flags)
-                if len(kept_folders) > 1 and self.is_enabled(Rule.SEVERAL_MESSAGES):
+                was_removed = (verb.kind is Kind.CUTOVER and message_id in before.messages and message_id not in after.messages
+                               and bool(after.messages) and self.is_enabled(Rule.IMAGE_OF_REMOVED_MESSAGE))
+                if (was_removed or (len(kept_folders) > 1 and self.is_enabled(Rule.SEVERAL_MESSAGES))
+                        or (step.is_cancelled and folder != self.state.guard.home and self.is_enabled(Rule.IMAGE_OUTSIDE_HOME))):
                     self.saved_images[message_id] = self.messages[message_id]
+                if was_removed:
+                    self.removed_image_ids.add(message_id)
 
     def restore_saved_images(self) -> None:
         """Rule 12."""
@@ -426,8 +454,15 @@ class FamilyTimeline:
         if had_kept_message and self.is_enabled(Rule.RELIANCE_ON_KEPT_MESSAGE):
             missing_ids |= set(before.list_kept_ids()) & set(live.list_kept_ids())
         missing_ids -= self.revoked_ids | {item.message_id for item in named}
-        if missing_ids and not self.state.guard and not self.state.list_kept_ids():
-            message_id = min(missing_ids, key=lambda key: (not live.messages[key].is_kept(), key))
+        if not self.state.guard and not self.state.list_kept_ids():
+            self.reinstate_live_message(missing_ids, live, folders)
+        for item in named:
+            if self.messages and not self.has_content(item.content) and self.is_enabled(Rule.RELIANCE_ON_EQUAL_BYTES):
+                self.reinstate_live_message({key for key in missing_ids if live.messages[key].content == item.content}, live, folders)
+
+    def reinstate_live_message(self, candidate_ids: set[MessageId], live: Family, folders: frozenset[str]) -> None:
+        if candidate_ids:
+            message_id = min(candidate_ids, key=lambda key: (not live.messages[key].is_kept(), key))
             message = live.messages[message_id]
             self.messages[message_id] = message if message.folder in folders else replace(message, folder=JUNK)
 
@@ -440,7 +475,7 @@ class FamilyTimeline:
                 self.messages[excess_id] = replace(message, folder=live_message.folder)
 
     def find_excess_id(self, live: Family, limits: Counter[tuple[str, int]]) -> MessageId | None:
-        for message_id in sorted(self.messages, reverse=True):
+        for message_id in sorted(self.messages, key=lambda key: (key not in live.messages and self.is_enabled(Rule.EXCESS_PREFERS_UNMATCHED), key), reverse=True):
             message, live_message = self.messages[message_id], live.messages.get(message_id)
             key = message.folder, message.content
             other_count = sum(other_id != message_id and (other.folder, other.content) == key and DELETED not in other.flags

@@ -1,5 +1,6 @@
 package org.mailrewind.model.rules;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ final class DuplicateLimits {
         return next.isEmpty() ? NONE : new DuplicateLimits(next);
     }
 
-    /** Moves each excess message, newest first, to its folder in {@code live}, or removes it. */
+    /** Moves each excess message to its folder in {@code live}, or removes it: those that {@code live} lacks first, and then the newest. */
     void removeExcess(Family family, Family live, RuleContext context) {
         if (family.getMessageCount() <= 1) {
             return;
@@ -46,6 +47,7 @@ final class DuplicateLimits {
         Map<Key, Integer> undeletedCounts = countMessages(family, message -> !message.hasDeletedFlag(), context);
         List<Message> candidates = new ArrayList<>(family.listMessages());
         candidates.removeIf(message -> message.folder().equals(findFolder(live, message.id())));
+        candidates.sort(Comparator.comparing(message -> !live.hasMessage(message.id())));
         int index = candidates.size();
         while (--index >= 0) {
             Message message = candidates.get(index);

@@ -1,5 +1,6 @@
 package org.mailrewind.model.rules;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -99,8 +100,12 @@ public final class Family {
     }
 
     public boolean hasKeptMessage() {
+        return hasMatchingMessage(Message::isKept);
+    }
+
+    boolean hasMatchingMessage(Predicate<Message> predicate) {
         for (int index = 0; index < messageCount; index++) {
-            if (messages[index].isKept()) {
+            if (predicate.test(messages[index])) {
                 return true;
             }
         }

@@ -1,5 +1,7 @@
 package org.mailrewind.model.rules;
 
+import org.mailrewind.model.MessageId;
+import java.util.List;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,6 +22,10 @@ public final class FamilyTimeline {
     /** Rule 12's images, or null without any. */
     @Nullable
     Family savedImages;
+
+    /** The images whose messages an earlier Cutover removed live beside another message, or null without any. */
+    @Nullable
+    Set<MessageId> removedImageIds;
 
     private DuplicateLimits limits = DuplicateLimits.NONE;
 
@@ -104,7 +110,10 @@ public final class FamilyTimeline {
             applyVerb(verb, before, context);
         }
         if (previous != null) {
-            Guards.startIfDifferent(this, previous, before, after);
+            List<Message> differing = Guards.startIfDifferent(family, previous, before, after);
+            if (!differing.isEmpty()) {
+                SavedImages.saveDiffering(this, differing, isCancelled, action.hasCutover(), before, after);
+            }
         }
         if (after.hasKeptMessage()) {
             Guards.returnMessage(this, context);

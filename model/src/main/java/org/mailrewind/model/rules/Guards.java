@@ -23,18 +23,18 @@ final class Guards {
      * Rule 7, after a delivery, a cancelled verb or an earlier Cutover.
      *
      * @param previous this timeline's family before the record
+     * @return the kept messages that differ, or none if the rule does not apply
      */
-    static void startIfDifferent(FamilyTimeline timeline, Family previous, Family liveBefore, Family liveAfter) {
-        Family family = timeline.family;
+    static List<Message> startIfDifferent(Family family, Family previous, Family liveBefore, Family liveAfter) {
         List<Message> differing = family.listKeptUnlike(liveAfter);
         if (differing.isEmpty()
                 || (!family.hasMessageMissingFrom(previous) && keepSameMessages(liveBefore, liveAfter))) {
-            return;
+            return List.of();
         }
         if (family.getGuard() == null) {
             family.setGuard(Guard.startAt(differing.getFirst(), false));
         }
-        SavedImages.saveIfSeveral(timeline, differing);
+        return differing;
     }
 
     /** Rule 7: a client that deletes through an old UID has not seen where the message is now. */

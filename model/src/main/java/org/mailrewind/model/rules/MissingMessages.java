@@ -1,5 +1,8 @@
 package org.mailrewind.model.rules;
 
+import java.util.Objects;
+import java.util.HashSet;
+import org.mailrewind.model.proto.FlagSet;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,7 +30,7 @@ final class MissingMessages {
                 hasAllOperands = false;
                 boolean isIgnored = Verbs.isRemoval(verb.verb())
                         || timeline.isRevoked(operand.emailId())
-                        || (verb.verb().hasFetch() && (!family.isEmpty() || family.getGuard() != null));
+                        || (verb.verb().hasFetch() && retainsContent(timeline, operand.emailId(), context));
                 if (!isIgnored) {
                     supplyMessage(timeline, operand, live, context);
                 }
@@ -40,25 +43,55 @@ final class MissingMessages {
                         .toList());
     }
 
+    /** Returns whether a message with the bytes of {@code emailId} exists, or awaits its return. */
+    private static boolean retainsContent(FamilyTimeline timeline, EmailId emailId, RuleContext context) {
+        Family family = timeline.family;
+        Message removed = timeline.lastRemoved;
+        return family.isEmpty()
+                ? family.getGuard() != null && removed != null && hasEqualBytes(removed, emailId, context)
+                : hasContent(family, emailId, context);
+    }
+
     private static void supplyMessage(FamilyTimeline timeline, Operand operand, Family live, RuleContext context) {
         Family family = timeline.family;
-        if (family.isEmpty()) {
+        if (!hasContent(family, operand.emailId(), context)) {
             Guards.returnMessage(timeline, context);
         }
         Message unmatched = findUnmatched(family, operand.emailId(), operand.observedFolder(), live, 0, context);
         if (unmatched != null) {
             replaceIds(family, unmatched.id(), operand);
-            if (timeline.savedImages != null) {
-                replaceIds(timeline.savedImages, unmatched.id(), operand);
-            }
-        } else if (family.isEmpty() || hasContent(family, operand.emailId(), context)) {
-            String folder = !family.isEmpty() && context.hasFolder(operand.observedFolder())
-                    ? operand.observedFolder()
-                    : FolderNames.JUNK;
-            family.putMessage(new Message(operand.id(), operand.emailId(), folder, Flags.NONE, false, 0));
-            context.reportEvent(operand.id(), Event.REINSTATED);
+            SavedImages.replaceIds(timeline, unmatched.id(), operand);
+        } else if (hasContent(family, operand.emailId(), context)) {
+            String folder = context.hasFolder(operand.observedFolder()) ? operand.observedFolder() : FolderNames.JUNK;
+            reinstateMessage(family, operand, folder, computeSharedFlags(family, operand, live, context), context);
+        } else {
+            // A verb on the other bytes can end the guard, or make them the family's return.
+            SavedImages.saveImages(timeline, family.listKeptUnlike(live));
+            reinstateMessage(family, operand, FolderNames.JUNK, Flags.NONE, context);
         }
         restoreNoticeKeyword(family, operand.id(), live);
+    }
+
+    private static void reinstateMessage(
+            Family family, Operand operand, String folder, FlagSet flags, RuleContext context) {
+        family.putMessage(new Message(operand.id(), operand.emailId(), folder, flags, false, 0));
+        context.reportEvent(operand.id(), Event.REINSTATED);
+    }
+
+    /** Returns the live flags of {@code operand}, other than \Deleted, that a message of {@code family} with equal bytes has too. */
+    private static FlagSet computeSharedFlags(Family family, Operand operand, Family live, RuleContext context) {
+        FlagSet liveFlags = Flags.remove(
+                Objects.requireNonNull(live.findMessage(operand.id())).flags(), Flags.of(Flags.DELETED));
+        FlagSet unshared = liveFlags;
+        for (Message message : family.listMessages()) {
+            if (unshared.equals(Flags.NONE)) {
+                break;
+            }
+            if (hasEqualBytes(message, operand.emailId(), context)) {
+                unshared = Flags.remove(unshared, message.flags());
+            }
+        }
+        return context.internFlags(Flags.remove(liveFlags, unshared));
     }
 
     /** No client can add the keyword again, and a notice without it appears forged. */
@@ -83,7 +116,7 @@ final class MissingMessages {
         for (Message message : family.listMessages()) {
             if (!live.hasMessage(message.id())
                     && message.id().getPosition() != excludedPosition
-                    && context.getContentId(message.emailId()) == context.getContentId(emailId)) {
+                    && hasEqualBytes(message, emailId, context)) {
                 if (message.folder().equals(folder)) {
                     return message;
                 }
@@ -106,31 +139,64 @@ final class MissingMessages {
             boolean hadKeptMessage,
             RuleContext context) {
         Family family = timeline.family;
-        if (family.getGuard() != null || family.hasKeptMessage() || liveAfter.isEmpty()) {
+        if (liveAfter.isEmpty()) {
             return;
         }
+        if (family.getGuard() == null && !family.hasKeptMessage()) {
+            reinstateLiveMessage(
+                    timeline,
+                    deletion,
+                    liveAfter,
+                    message -> !family.hasMessage(message.id())
+                            || (hadKeptMessage && message.isKept() && liveBefore.findKeptFolder(message.id()) != null),
+                    context);
+        }
+        Set<EmailId> testedIds = new HashSet<>(0);
+        for (Operand operand : deletion.operands()) {
+            if (!family.isEmpty()
+                    && !hasContent(family, operand.emailId(), context)
+                    && testedIds.add(operand.emailId())) {
+                reinstateLiveMessage(
+                        timeline,
+                        deletion,
+                        liveAfter,
+                        message -> hasEqualBytes(message, operand.emailId(), context),
+                        context);
+            }
+        }
+    }
+
+    /** Reinstates one message that {@code deletion} does not name: a kept one if possible, and then the oldest. */
+    private static void reinstateLiveMessage(
+            FamilyTimeline timeline,
+            FamilyVerb deletion,
+            Family live,
+            Predicate<Message> isLacking,
+            RuleContext context) {
         Set<MessageId> namedIds = deletion.collectNamedIds();
-        Predicate<Message> isLacking = message -> !family.hasMessage(message.id())
-                || (hadKeptMessage && message.isKept() && liveBefore.findKeptFolder(message.id()) != null);
-        liveAfter.listMessages().stream()
+        live.listMessages().stream()
                 .filter(message -> !namedIds.contains(message.id())
                         && !timeline.isRevoked(message.emailId())
                         && isLacking.test(message))
                 .min(Comparator.comparing((Message message) -> !message.isKept())
                         .thenComparing(Message::id))
                 .ifPresent(message -> {
-                    family.putMessage(
+                    timeline.family.putMessage(
                             context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.JUNK));
                     context.reportEvent(message.id(), Event.REINSTATED);
                 });
     }
 
     private static boolean hasContent(Family family, EmailId emailId, RuleContext context) {
-        return family.listMessages().stream()
-                .anyMatch(message -> context.getContentId(message.emailId()) == context.getContentId(emailId));
+        return family.hasMatchingMessage(message -> hasEqualBytes(message, emailId, context));
     }
 
-    private static void replaceIds(Family family, MessageId oldId, Operand operand) {
+    private static boolean hasEqualBytes(Message message, EmailId emailId, RuleContext context) {
+        return message.emailId().equals(emailId)
+                || context.getContentId(message.emailId()) == context.getContentId(emailId);
+    }
+
+    static void replaceIds(Family family, MessageId oldId, Operand operand) {
         Message message = family.findMessage(oldId);
         if (message != null) {
             family.removeMessage(oldId);

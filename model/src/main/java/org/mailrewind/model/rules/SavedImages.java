@@ -1,5 +1,7 @@
 package org.mailrewind.model.rules;
 
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.List;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FolderNames;
@@ -14,19 +16,62 @@ import org.mailrewind.model.rules.RuleContext.Event;
 final class SavedImages {
     private SavedImages() {}
 
-    /** Saves {@code differing}, which ascends by id, if the family has several kept messages. */
-    static void saveIfSeveral(FamilyTimeline timeline, List<Message> differing) {
+    /**
+     * Saves those of {@code differing} that the guard's return would not reproduce. The family is guarded.
+     *
+     * @param differing the kept messages that {@code liveAfter} does not keep in their folders, ascending by id
+     */
+    static void saveDiffering(
+            FamilyTimeline timeline,
+            List<Message> differing,
+            boolean isCancelled,
+            boolean isCutover,
+            Family liveBefore,
+            Family liveAfter) {
         Family family = timeline.family;
-        if (family.getMessageCount() > 1
+        boolean needsImages = family.getMessageCount() > 1
                 && family.listMessages().stream()
                                 .filter(Message::isKept)
                                 .limit(2)
                                 .count()
-                        > 1) {
-            if (timeline.savedImages == null) {
-                timeline.savedImages = new Family();
+                        > 1;
+        String home = Objects.requireNonNull(family.getGuard()).resolveHome();
+        needsImages |= isCancelled && !differing.getFirst().folder().equals(home);
+        for (Message message : differing) {
+            if (isCutover
+                    && !liveAfter.isEmpty()
+                    && liveBefore.hasMessage(message.id())
+                    && !liveAfter.hasMessage(message.id())) {
+                if (timeline.removedImageIds == null) {
+                    timeline.removedImageIds = new HashSet<>(2);
+                }
+                timeline.removedImageIds.add(message.id());
+                needsImages = true;
             }
-            timeline.savedImages.putMessages(differing);
+        }
+        if (needsImages) {
+            saveImages(timeline, differing);
+        }
+    }
+
+    /** Saves {@code messages}, which ascend by id. */
+    static void saveImages(FamilyTimeline timeline, List<Message> messages) {
+        if (messages.isEmpty()) {
+            return;
+        }
+        if (timeline.savedImages == null) {
+            timeline.savedImages = new Family();
+        }
+        timeline.savedImages.putMessages(messages);
+    }
+
+    /** Gives the image of {@code oldId}, if there is one, the ids of {@code operand}. */
+    static void replaceIds(FamilyTimeline timeline, MessageId oldId, Operand operand) {
+        if (timeline.savedImages != null) {
+            MissingMessages.replaceIds(timeline.savedImages, oldId, operand);
+        }
+        if (timeline.removedImageIds != null && timeline.removedImageIds.remove(oldId)) {
+            timeline.removedImageIds.add(operand.id());
         }
     }
 
@@ -44,7 +89,7 @@ final class SavedImages {
     static void dropHandledImages(FamilyTimeline timeline, FamilyVerb verb) {
         for (Operand operand : verb.operands()) {
             Message image = timeline.savedImages == null ? null : timeline.savedImages.findMessage(operand.id());
-            if (image != null && !operand.isSkipped() && isHandledBy(verb.verb(), operand, image)) {
+            if (image != null && !operand.isSkipped() && isHandledBy(timeline, verb.verb(), operand, image)) {
                 dropImage(timeline, image.id());
             }
         }
@@ -65,15 +110,19 @@ final class SavedImages {
         if (timeline.savedImages != null) {
             timeline.savedImages.removeMessage(id);
         }
+        if (timeline.removedImageIds != null) {
+            timeline.removedImageIds.remove(id);
+        }
     }
 
-    private static boolean isHandledBy(Verb verb, Operand operand, Message image) {
+    private static boolean isHandledBy(FamilyTimeline timeline, Verb verb, Operand operand, Message image) {
         String destination = Verbs.findDestination(verb);
         if (Verbs.isOpening(verb) || (destination != null && !DisposalFolders.contains(destination))) {
             return true;
         }
-        boolean isObservedAtHome = operand.observedFolder().equals(FolderNames.INBOX)
-                || operand.observedFolder().equals(image.folder());
+        boolean isObservedAtHome = operand.observedFolder().equals(image.folder())
+                || (operand.observedFolder().equals(FolderNames.INBOX)
+                        && (timeline.removedImageIds == null || !timeline.removedImageIds.contains(image.id())));
         return Verbs.isDeletion(verb)
                 && !verb.hasExpunge()
                 && (isObservedAtHome || (operand.isForwarded() && verb.hasSetFlags()));

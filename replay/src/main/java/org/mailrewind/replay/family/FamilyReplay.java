@@ -64,6 +64,7 @@ final class FamilyReplay {
     private final FamilyTimeline timeline;
     private Family live;
     private boolean hasRecordInEarlierReleaseSpan;
+    private boolean hasRecordInOlderRulesSpan;
     private boolean hasEarlierReleaseProtection;
 
     /** Kept only for several messages, whose change records are asked for one by one. */
@@ -146,7 +147,7 @@ final class FamilyReplay {
 
     /** Returns false if the rules of an earlier release may have shaped the live family. */
     boolean isVerifiable() {
-        return !hasRecordInEarlierReleaseSpan && !hasEarlierReleaseProtection;
+        return !hasRecordInOlderRulesSpan && !hasEarlierReleaseProtection;
     }
 
     /** Returns the family's size for memory estimates, which is at least 1. */
@@ -177,8 +178,10 @@ final class FamilyReplay {
     /** Takes over the protection that an earlier release gave, unless the present rules have replayed its cause. */
     private void readEarlierReleaseState(FamilyVerb verb, FamilyRecord part, Family after, ReplayContext context) {
         Spans spans = context.planner.getSpans();
-        hasRecordInEarlierReleaseSpan |= spans.isInSpanOfEarlierRelease(verb.position(), _ -> true)
-                && !(verb.verb().hasCutover() && part.images.isEmpty());
+        if (spans.isInSpanOfOlderRules(verb.position()) && !(verb.verb().hasCutover() && part.images.isEmpty())) {
+            hasRecordInOlderRulesSpan = true;
+            hasRecordInEarlierReleaseSpan |= spans.isInSpanOfEarlierRelease(verb.position(), _ -> true);
+        }
         Guard adopted = verb.verb().hasAdoptGuards() ? after.getGuard() : null;
         for (int index = 0; index < part.ordinals.size() && live.getGuard() == null; index++) {
             adopted = LiveFamilies.convertPendingReturn(verb.verb().getMessages(part.ordinals.get(index)), context);

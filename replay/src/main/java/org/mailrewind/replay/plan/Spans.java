@@ -12,7 +12,11 @@ import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
 
 /** The undos that have cut one mailbox over within the replayed history, and their spans. */
 public final class Spans {
-    private record Span(long undo, long firstPosition, long cutoverPosition, boolean isOfEarlierRelease) {
+    private record Span(long undo, long firstPosition, long cutoverPosition, RulesVersion rules) {
+        boolean isOfEarlierRelease() {
+            return !rules.isAtLeast(RulesVersion.V4);
+        }
+
         boolean contains(long position) {
             return firstPosition <= position && position <= cutoverPosition;
         }
@@ -36,13 +40,11 @@ public final class Spans {
                 break;
             }
             Repair repair = plan.getCommittedRepair(cutover.getUndo());
-            boolean isOfEarlierRelease = !RulesVersion.fromStoredNumber(
-                            cutover.getDiff().getRulesVersion())
-                    .isAtLeast(RulesVersion.V4);
+            RulesVersion rules = RulesVersion.fromStoredNumber(cutover.getDiff().getRulesVersion());
             repairs.add(new BoundedRepair(repair, entry.getPosition()));
             long startPosition = Math.max(plan.findSpanStart(repair), plan.getStartPosition());
-            spans.add(new Span(repair.undo(), startPosition + 1, entry.getPosition(), isOfEarlierRelease));
-            if (!isOfEarlierRelease) {
+            spans.add(new Span(repair.undo(), startPosition + 1, entry.getPosition(), rules));
+            if (!spans.getLast().isOfEarlierRelease()) {
                 firstCurrentCutoverPosition = Math.min(firstCurrentCutoverPosition, entry.getPosition());
             }
         }
@@ -62,11 +64,21 @@ public final class Spans {
         return start;
     }
 
-    /** Returns whether {@code position} is in the span of an earlier release's undo that satisfies {@code isSelected}. */
+    /** Returns whether {@code position} is in the span of an undo from before release 0.4.0 that satisfies {@code isSelected}. */
     public boolean isInSpanOfEarlierRelease(long position, LongPredicate isSelected) {
         for (int index = 0; index < spans.size(); index++) {
             Span span = spans.get(index);
             if (span.isOfEarlierRelease() && span.contains(position) && isSelected.test(span.undo())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code position} is in the span of an undo whose results the present rules may not reproduce. */
+    public boolean isInSpanOfOlderRules(long position) {
+        for (int index = 0; index < spans.size(); index++) {
+            if (spans.get(index).rules() != RulesVersion.LATEST && spans.get(index).contains(position)) {
                 return true;
             }
         }

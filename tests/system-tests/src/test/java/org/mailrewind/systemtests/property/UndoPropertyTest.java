@@ -43,7 +43,6 @@ final class UndoPropertyTest {
             Map.entry(Rule.PURGE_NEEDS_FOLDER, 2),
             Map.entry(Rule.FLAGGING_MOVES, 6),
             Map.entry(Rule.TRANSFER_CLEARS_DELETED, 12),
-            Map.entry(Rule.OTHER_BYTES_STAY_MISSING, 299),
             Map.entry(Rule.SUBSTITUTION, 6),
             Map.entry(Rule.REINSTATEMENT, 2),
             Map.entry(Rule.REPLACEMENT, 7),
@@ -71,17 +70,26 @@ final class UndoPropertyTest {
             Map.entry(Rule.DUPLICATE_LIMIT, 3),
             Map.entry(Rule.LIMIT_KEEPS_EXISTING_DUPLICATES, 8));
 
-    /** None of the searched seeds has these cases. */
-    private static final Map<Rule, List<String>> FIXED_HISTORIES = Map.of(
+    /** The other rules. Random histories rarely or never have these cases. */
+    private static final Map<Rule, String> FIXED_HISTORIES = Map.of(
             Rule.RELIANCE_ON_EDITION,
-                    List.of(
-                            "deliver INBOX",
-                            "copy INBOX Trash",
-                            "X append-edition INBOX Work",
-                            "delete INBOX",
-                            "cancel"),
+            "deliver INBOX; copy INBOX Trash; X append-edition INBOX Work; delete INBOX; cancel",
             Rule.NO_DISCARD_OUTSIDE_RANGE,
-                    List.of("X delete-folder Work", "deliver INBOX unique", "deliver ?Work unique", "cancel"));
+            "X delete-folder Work; deliver INBOX unique; deliver ?Work unique; cancel",
+            Rule.OTHER_BYTES_ARE_REINSTATED,
+            "append-new Drafts; X append-altered Drafts Sent; X delete Drafts; open Sent; move Sent Archive; cancel",
+            Rule.OTHER_BYTES_SAVE_IMAGES,
+            "deliver INBOX; X append-altered INBOX Work; X move INBOX Trash; move Work INBOX; delete Trash; cancel",
+            Rule.RELIANCE_ON_EQUAL_BYTES,
+            "deliver INBOX; append-altered INBOX Sent; repair Archive Work; open Archive; delete Archive; revert",
+            Rule.REINSTATEMENT_KEEPS_FLAGS,
+            "deliver Junk; add Junk \\Flagged; X copy Junk Archive; copy-move Archive Work; cancel",
+            Rule.IMAGE_OUTSIDE_HOME,
+            "deliver Junk; repair INBOX; move ~Junk Work; X move Work Trash; delete Trash; cancel",
+            Rule.IMAGE_OF_REMOVED_MESSAGE,
+            "deliver INBOX Work; repair INBOX; delete INBOX; repair Work",
+            Rule.EXCESS_PREFERS_UNMATCHED,
+            "deliver Junk; copy Junk INBOX; X move INBOX Trash; delete Junk; repair INBOX; cancel");
 
     @AfterAll
     static void checkMemoryIsReleased() {
@@ -174,7 +182,7 @@ final class UndoPropertyTest {
     @EnumSource
     void comparisonFailsWithoutRule(Rule rule, @TempDir Path directory) throws IOException {
         List<String> steps = FIXED_HISTORIES.containsKey(rule)
-                ? FIXED_HISTORIES.get(rule)
+                ? List.of(FIXED_HISTORIES.get(rule).split("; "))
                 : Comparison.generateHistory(HISTORY_SEEDS.get(rule));
         try (StepScenario scenario = new StepScenario(directory, new Statistics())) {
             assertThat(scenario.compareWithModel(Set.of()).findMismatch(steps)).isEmpty();

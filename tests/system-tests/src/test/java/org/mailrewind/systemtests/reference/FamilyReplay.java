@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.reference;
 
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,8 +42,9 @@ final class FamilyReplay {
         if (!step.isCancelled()) {
             new VerbEffect(timeline, entry, step, live).apply();
         }
+        timeline.removedImageKeys.retainAll(timeline.savedImages.keySet());
         if (mayStartGuard(entry, step)) {
-            startGuard(previous, after);
+            startGuard(entry, step, previous, after);
         }
         if (after.hasKeptMessage() && timeline.isEnabled(Rule.RETURN_IN_REPLAY)) {
             timeline.returnMessage();
@@ -82,7 +84,7 @@ final class FamilyReplay {
     }
 
     /** Rule 7. {@code previous} is this timeline's family before the record. */
-    private void startGuard(Family previous, Family after) {
+    private void startGuard(Entry entry, PlanStep step, Family previous, Family after) {
         Map<MessageKey, String> liveFolders = after.getKeptFolders();
         if (live.getKeptFolders().equals(liveFolders)
                 && previous.messages().keySet().containsAll(timeline.messages.keySet())) {
@@ -92,8 +94,19 @@ final class FamilyReplay {
         keptFolders.forEach((key, folder) -> {
             if (!folder.equals(liveFolders.get(key))) {
                 timeline.startGuardIfAbsent(timeline.messages.get(key), false);
-                if (keptFolders.size() > 1 && timeline.isEnabled(Rule.SEVERAL_MESSAGES)) {
+                boolean wasRemoved = entry.verb() instanceof Verb.Cutover
+                        && live.messages().containsKey(key)
+                        && !after.messages().containsKey(key)
+                        && !after.messages().isEmpty()
+                        && timeline.isEnabled(Rule.IMAGE_OF_REMOVED_MESSAGE);
+                boolean isOutsideHome = step.isCancelled()
+                        && !folder.equals(timeline.guard.getHome())
+                        && timeline.isEnabled(Rule.IMAGE_OUTSIDE_HOME);
+                if (wasRemoved || isOutsideHome || (keptFolders.size() > 1 && timeline.isEnabled(Rule.SEVERAL_MESSAGES))) {
                     timeline.savedImages.put(key, timeline.messages.get(key));
+                }
+                if (wasRemoved) {
+                    timeline.removedImageKeys.add(key);
                 }
             }
         });
@@ -101,14 +114,25 @@ final class FamilyReplay {
 
     /** Rule 10. */
     private void reinstateReliedMessage(Entry entry, PlanStep step, Family after, boolean hadKeptMessage) {
-        if (timeline.guard != null || timeline.getState().hasKeptMessage()) {
-            return;
-        }
         boolean includesKept = hadKeptMessage && timeline.isEnabled(Rule.RELIANCE_ON_KEPT_MESSAGE);
+        if (timeline.guard == null && !timeline.getState().hasKeptMessage()) {
+            reinstateLiveMessage(entry, step, after, key ->
+                    !timeline.messages.containsKey(key) || (includesKept && live.isKept(key) && after.isKept(key)));
+        }
+        for (Entry.Named named : timeline.listNamedMessages(entry)) {
+            if (!timeline.messages.isEmpty()
+                    && !timeline.hasBytes(named.emailId())
+                    && timeline.isEnabled(Rule.RELIANCE_ON_EQUAL_BYTES)) {
+                reinstateLiveMessage(entry, step, after, key ->
+                        timeline.emails.haveEqualBytes(after.messages().get(key).emailId(), named.emailId()));
+            }
+        }
+    }
+
+    private void reinstateLiveMessage(Entry entry, PlanStep step, Family after, Predicate<MessageKey> isLacking) {
         after.messages().keySet().stream()
                 .filter(key -> !entry.namesMessage(key))
-                .filter(key ->
-                        !timeline.messages.containsKey(key) || (includesKept && live.isKept(key) && after.isKept(key)))
+                .filter(isLacking)
                 .min(MessageKey.preferMatching(after::isKept))
                 .ifPresent(key -> {
                     Placement message = after.messages().get(key);
@@ -134,7 +158,9 @@ final class FamilyReplay {
     private @Nullable MessageKey findExcessMessage() {
         return timeline.messages.keySet().stream()
                 .filter(this::isExcess)
-                .max(Comparator.naturalOrder())
+                .max(Comparator.comparing((MessageKey key) ->
+                                !live.messages().containsKey(key) && timeline.isEnabled(Rule.EXCESS_PREFERS_UNMATCHED))
+                        .thenComparing(Comparator.naturalOrder()))
                 .orElse(null);
     }
 

@@ -1,5 +1,6 @@
 package org.mailrewind.systemtests.reference;
 
+import java.util.HashSet;
 import static org.mailrewind.systemtests.reference.Placement.DELETED;
 import static org.mailrewind.systemtests.reference.Placement.SEEN;
 
@@ -27,6 +28,10 @@ final class FamilyTimeline {
 
     final NavigableMap<MessageKey, Placement> messages;
     final Map<MessageKey, Placement> savedImages = new TreeMap<>();
+
+    /** The images whose messages an earlier cutover removed live. */
+    final Set<MessageKey> removedImageKeys = new HashSet<>();
+
     final Map<MessageKey, Event> events = new HashMap<>();
     final Emails emails;
 
@@ -63,6 +68,18 @@ final class FamilyTimeline {
 
     boolean includesEmail(long emailId) {
         return emails.getFamilyId(emailId) == familyId;
+    }
+
+    boolean hasBytes(long emailId) {
+        return messages.values().stream().anyMatch(message -> emails.haveEqualBytes(message.emailId(), emailId));
+    }
+
+    /** Returns whether the family has no message, and its return has the bytes of {@code emailId}. */
+    boolean awaitsReturn(long emailId) {
+        return messages.isEmpty()
+                && guard != null
+                && lastRemoved != null
+                && emails.haveEqualBytes(lastRemoved.getValue().emailId(), emailId);
     }
 
     List<Named> listNamedMessages(Entry entry) {

@@ -116,7 +116,8 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
         return verb.isDeletion()
                 && !(verb instanceof Verb.Expunge)
                 && ((item.isForwarded() && verb instanceof Verb.SetFlags)
-                        || List.of(INBOX, image.folder()).contains(item.observedFolder()));
+                        || item.observedFolder().equals(image.folder())
+                        || (item.observedFolder().equals(INBOX) && !timeline.removedImageKeys.contains(item.key())));
     }
 
     private void setFlags(Named item, Placement message, Verb.SetFlags verb, boolean isSkipped) {
@@ -160,16 +161,23 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
     private void supplyMissingMessage(Named item) {
         Map<MessageKey, Placement> messages = timeline.messages;
         if (entry.verb().isRemoval()
-                || (entry.verb() instanceof Verb.Fetch && (!messages.isEmpty() || timeline.guard != null))) {
+                || (entry.verb() instanceof Verb.Fetch
+                        && (timeline.hasBytes(item.emailId()) || timeline.awaitsReturn(item.emailId())))) {
             return;
         }
-        if (messages.isEmpty()) {
+        if (!timeline.hasBytes(item.emailId())) {
             timeline.returnMessage();
         }
-        if (!messages.isEmpty()
-                && streamEqualMessages(item.emailId()).findAny().isEmpty()
-                && timeline.isEnabled(Rule.OTHER_BYTES_STAY_MISSING)) {
-            return;
+        boolean hasBytes = timeline.hasBytes(item.emailId());
+        if (!messages.isEmpty() && !hasBytes) {
+            if (!timeline.isEnabled(Rule.OTHER_BYTES_ARE_REINSTATED)) {
+                return;
+            }
+            timeline.getState().getKeptFolders().forEach((key, folder) -> {
+                if (!folder.equals(live.getKeptFolders().get(key)) && timeline.isEnabled(Rule.OTHER_BYTES_SAVE_IMAGES)) {
+                    timeline.savedImages.put(key, messages.get(key));
+                }
+            });
         }
         MessageKey unmatchedKey = findUnmatchedMessage(item.emailId(), item.observedFolder());
         if (unmatchedKey != null && timeline.isEnabled(Rule.SUBSTITUTION)) {
@@ -179,9 +187,15 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
                     images.put(item.key(), new Placement(item.emailId(), image.folder(), image.flags()));
                 }
             }
+            if (timeline.removedImageKeys.remove(unmatchedKey)) {
+                timeline.removedImageKeys.add(item.key());
+            }
         } else if (timeline.isEnabled(Rule.REINSTATEMENT)) {
-            String folder = messages.isEmpty() ? JUNK : step.getFolderOrDefault(item.observedFolder(), JUNK);
-            timeline.putMessage(item.key(), new Placement(item.emailId(), folder, Set.of()), FamilyTimeline.KEPT_SEEN);
+            String folder = hasBytes ? step.getFolderOrDefault(item.observedFolder(), JUNK) : JUNK;
+            Set<String> flags = new TreeSet<>(live.messages().get(item.key()).withoutFlag(DELETED).flags());
+            flags.removeIf(flag -> !timeline.isEnabled(Rule.REINSTATEMENT_KEEPS_FLAGS)
+                    || streamEqualMessages(item.emailId()).noneMatch(key -> messages.get(key).hasFlag(flag)));
+            timeline.putMessage(item.key(), new Placement(item.emailId(), folder, flags), FamilyTimeline.KEPT_SEEN);
         }
         Placement supplied = messages.get(item.key());
         Placement liveMessage = live.messages().get(item.key());

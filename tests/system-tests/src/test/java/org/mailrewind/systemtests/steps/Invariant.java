@@ -22,6 +22,7 @@ import org.mailrewind.systemtests.reference.Placement;
 public enum Invariant {
     MISFILED_MAIL_SURVIVES,
     LISTED_MAIL_SURVIVES,
+    SHOWN_BYTES_SURVIVE,
     REMAINING_MESSAGE_SURVIVES,
     DELIBERATE_DELETION_HOLDS,
     UNDO_ADDS_NO_DUPLICATE,
@@ -43,6 +44,7 @@ public enum Invariant {
             switch (this) {
                 case MISFILED_MAIL_SURVIVES -> checkMisfiledMail(random, runner);
                 case LISTED_MAIL_SURVIVES -> checkListedMail(random, runner);
+                case SHOWN_BYTES_SURVIVE -> checkShownBytes(random, runner);
                 case REMAINING_MESSAGE_SURVIVES -> checkRemainingMessage(random, runner);
                 case DELIBERATE_DELETION_HOLDS -> checkDeliberateDeletion(random, runner);
                 case UNDO_ADDS_NO_DUPLICATE -> checkDuplicates(random, runner);
@@ -120,6 +122,21 @@ public enum Invariant {
         Set<Integer> listedNumbers = listEmailNumbers(runner);
         random.repeatAction(
                 2, 2, () -> assertThat(listedNumbers).isSubsetOf(listEmailNumbers(runner.run(random.pickUndo()))));
+    }
+
+    /** As {@link #checkListedMail}, for each edition of an email that a cancellable client has uploaded with other bytes. */
+    private static void checkShownBytes(RandomSteps random, StepRunner runner) {
+        runner.run("deliver " + random.pickOne("INBOX", "Junk", "Drafts"));
+        random.repeatAction(1, 4, () -> {
+            String source = listFolders(runner).stream().findFirst().orElse("Junk");
+            String actor = random.pickOne("", "X ", "X ");
+            random.runAs(actor, "append-altered " + source + " " + random.pickExistingFolder(ALL_FOLDERS));
+            random.repeatAction(0, 2, () -> random.runClientAction(random.pickOne("", actor)));
+        });
+        ALL_FOLDERS.forEach(folder -> runner.run("fetch " + folder));
+        List<MailboxDriver.Email> shownEmails = listEmails(runner);
+        assertThat(shownEmails).isSubsetOf(listEmails(runner.run("cancel")));
+        assertThat(shownEmails).isSubsetOf(listEmails(runner.run(random.pickUndo())));
     }
 
     /** The owner deletes one message of an email and relies on another, which no verb may have named. */
