@@ -1092,7 +1092,7 @@ components:
           type: array
           items: {allOf: [{$ref: "#/components/schemas/VerdictChange"}, {properties: {reason: {$ref: "#/components/schemas/NoChangeReason"}}}]}
         most_changed: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}, compensations: {type: integer}}}}
-    NoChangeReason: {enum: [mailbox-deleted, header-too-large, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result, not-rescanned]}
+    NoChangeReason: {enum: [mailbox-deleted, header-too-large, damaged, flagged, moved-by-user, kept-seen, earlier-undo, deleted-after-reading, deleted, same-result, not-rescanned]}
     UnchangedEmails:
       type: array
       items:

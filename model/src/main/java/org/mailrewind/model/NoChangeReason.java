@@ -10,6 +10,9 @@ public enum NoChangeReason {
     /** The repair gives no verdict, because the header fields that its filter tests exceed the size limit. */
     HEADER_TOO_LARGE,
 
+    /** The repair's filter would discard the email, but the bytes that it has read differ from the received ones. */
+    DAMAGED,
+
     /** Rule 3 keeps the message out of Junk or Trash, because the user flagged or answered it. */
     FLAGGED,
 

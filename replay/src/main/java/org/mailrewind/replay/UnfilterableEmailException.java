@@ -1,6 +1,18 @@
 package org.mailrewind.replay;
 
-/** Thrown by a {@link RepairFilter} or {@link RescanFilter} that can never evaluate a delivery. The earlier repairs then decide it. */
+import org.mailrewind.model.NoChangeReason;
+
+/** Thrown by a {@link RepairFilter} that can give a delivery no verdict. The earlier repairs then decide it. */
 public final class UnfilterableEmailException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    private final NoChangeReason reason;
+
+    public UnfilterableEmailException(NoChangeReason reason) {
+        this.reason = reason;
+    }
+
+    public NoChangeReason getReason() {
+        return reason;
+    }
 }

@@ -20,6 +20,7 @@ const REASONS = {
   "same-result": "Both verdicts have the same result",
   "mailbox-deleted": "Its mailbox is deleted",
   "header-too-large": "The filter did not run, because the header fields that it tests are too large",
+  damaged: "The filter would discard it, but its stored bytes are damaged",
   "not-rescanned": "It was not rescanned",
 };
 

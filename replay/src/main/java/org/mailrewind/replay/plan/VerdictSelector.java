@@ -50,10 +50,10 @@ final class VerdictSelector {
             if (verdict == null) {
                 verdict = evaluateRecordedFilter(delivery, mayHaveOtherInputs);
             }
-        } catch (UnfilterableEmailException _) {
+        } catch (UnfilterableEmailException e) {
             verdict = findEarlierVerdict(delivery, Long.MAX_VALUE);
             rescanUndo = repairs.findRescanningUndo(position, Long.MAX_VALUE);
-            failure = NoChangeReason.HEADER_TOO_LARGE;
+            failure = e.getReason();
         }
         UserFilterPlan userFilter = filter.getUserFilter();
         if (userFilter != null) {

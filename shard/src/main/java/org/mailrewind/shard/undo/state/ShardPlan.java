@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.shard.proto.ScanAnswer;
 import com.github.benmanes.caffeine.cache.Interner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -280,6 +281,11 @@ public final class ShardPlan {
 
     public long getRescanId(long undo) {
         return RescanRows.getRescanId(getRepair(undo));
+    }
+
+    /** See {@link DiscardChecks#isRescored}. */
+    public boolean isRescored(long rescanUndo, ScanAnswer answer) {
+        return DiscardChecks.isRescored(getRepair(rescanUndo), answer);
     }
 
     public static PositionRange getRescanRange(ResolvedRepair repair) {

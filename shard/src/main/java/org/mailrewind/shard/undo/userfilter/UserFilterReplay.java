@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo.userfilter;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.mailrewind.shard.undo.state.DiscardChecks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -206,6 +207,9 @@ public final class UserFilterReplay implements UserFilterPlan {
             FilterChain.Result result = program == null
                     ? new FilterChain.Result(siteVerdict, List.of(), "")
                     : runProgram(program, delivery, input, context, duplicates);
+            if (program != null && isUnfounded(result, program, delivery, input, context)) {
+                result = new FilterChain.Result(input, List.of(), "");
+            }
             if (context.isInRange() || result.verdict().getTargetsCount() > 0) {
                 verdict = result.verdict();
             }
@@ -258,6 +262,35 @@ public final class UserFilterReplay implements UserFilterPlan {
             actionCount += merged.actions().size();
         }
         fallbacksByEmail.put(delivery.getEmailId().value(), distinctFallbacks.get(merged));
+    }
+
+    /** Returns whether {@code result} newly leaves the user no message, because of damaged bytes or of rescored fields alone. */
+    private boolean isUnfounded(
+            FilterChain.Result result,
+            UserProgram program,
+            DeliveryOutline delivery,
+            Verdict siteVerdict,
+            Context context) {
+        if (!FilterChain.lacksUserTarget(siteVerdict, result.verdict())
+                || result.verdict().equals(delivery.getVerdict())) {
+            return false;
+        }
+        long rescanUndo = context.rescanUndo();
+        EmailId emailId = delivery.getEmailId();
+        if (!DiscardChecks.isIntact(getMailbox(), emailId, rescanUndo != 0 || program.readsBody())) {
+            return true;
+        }
+        ScanAnswer answer = rescanUndo == 0
+                ? null
+                : RescanRows.findAnswer(getMailbox().getShard(), plan.getRescanId(rescanUndo), emailId.value());
+        if (answer == null || !plan.isRescored(rescanUndo, answer)) {
+            return false;
+        }
+        Context withoutRescan = new Context(
+                context.userFilterUndo(), 0, context.isInRange(), context.mayHaveOtherInputs(), context.folderExists());
+        FilterChain.Result stored =
+                runProgram(program, delivery, siteVerdict, withoutRescan, ids.startDelivery(getMailbox(), delivery));
+        return !FilterChain.lacksUserTarget(siteVerdict, stored.verdict());
     }
 
     private boolean mayDiffer(DeliveryOutline delivery, Verdict siteVerdict, UserFilterRun recorded, Context context) {

@@ -1,10 +1,14 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.Target;
+import org.mailrewind.model.NoChangeReason;
+import org.mailrewind.shard.undo.state.DiscardChecks;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -51,6 +55,9 @@ import org.slf4j.LoggerFactory;
 final class RepairEvaluator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RepairEvaluator.class);
     private static final FieldSet DESCRIBED_FIELDS = new FieldSet(List.of("date", "from", "subject"));
+    private static final Verdict JUNK_VERDICT = Verdict.newBuilder()
+            .addTargets(Target.newBuilder().setFolder(FolderNames.JUNK))
+            .build();
     private static final EmailSource NO_BODY = () -> {
         throw new IllegalStateException("a script without a body test has read a body");
     };
@@ -92,7 +99,7 @@ final class RepairEvaluator implements AutoCloseable {
         Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
         // There is a residual only if neither script reads the mailbox. A detector may still save the read of a body.
         if (residual != null && !residual.script().readsBody()) {
-            return runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY);
+            return checkDiscard(runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY), delivery, filter.getProgram().script().readsBody());
         }
         Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
@@ -109,8 +116,20 @@ final class RepairEvaluator implements AutoCloseable {
         Program program = residual != null ? residual : filter.getProgram();
 
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
+        Verdict verdict = runProgram(program, version, delivery, folderExists, duplicates);
         return adoptVerdict(
-                runProgram(program, version, delivery, folderExists, duplicates), undo, delivery, duplicates);
+                checkDiscard(verdict, delivery, filter.getProgram().script().readsBody()), undo, delivery, duplicates);
+    }
+
+    /** Returns {@code verdict}, or throws {@link UnfilterableEmailException} if it is a new discard on damaged bytes. */
+    private Verdict checkDiscard(Verdict verdict, DeliveryOutline delivery, boolean readsBody) {
+        if (verdict.getTargetsCount() == 0 && delivery.getSiteVerdict().getTargetsCount() > 0) {
+            searchedBytes += readsBody ? delivery.getSizeBytes() : 0;
+            if (!DiscardChecks.isIntact(mailbox, delivery.getEmailId(), readsBody)) {
+                throw new UnfilterableEmailException(NoChangeReason.DAMAGED);
+            }
+        }
+        return verdict;
     }
 
     /** A recorded target whose folder is missing may have lost its {@code :create} to the folder limit. */
@@ -126,11 +145,9 @@ final class RepairEvaluator implements AutoCloseable {
             return delivery.getSiteVerdict();
         }
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-        return adoptVerdict(
-                runProgram(program, plan.getRecordedDecodingVersion(delivery), delivery, folderExists, duplicates),
-                0,
-                delivery,
-                duplicates);
+        Verdict verdict =
+                runProgram(program, plan.getRecordedDecodingVersion(delivery), delivery, folderExists, duplicates);
+        return adoptVerdict(checkDiscard(verdict, delivery, program.script().readsBody()), 0, delivery, duplicates);
     }
 
     /** Implements {@link RepairFilter#evaluateIfInputsDiffer}. */
@@ -189,19 +206,28 @@ final class RepairEvaluator implements AutoCloseable {
         DecodingVersion version = usesRecordedFilter
                 ? plan.getRescanDecodingVersion(mailbox.getShard(), rescanUndo, delivery)
                 : plan.getDecodingVersion(filterUndo);
-        Function<DuplicateTracker, Verdict> runScript = duplicates -> FilterEvaluator.evaluateEdited(
+        BiFunction<UnaryOperator<ByteBuffer>, DuplicateTracker, Verdict> runScript = (editFields, duplicates) -> FilterEvaluator.evaluateEdited(
                 script.withVersion(version),
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 getOwnHeader(delivery, header),
-                fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)),
+                editFields,
                 live.getReader().openEmail(emailId, header),
                 folderExists,
                 duplicates,
                 () -> rejectLargeHeader(delivery));
 
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
-        return adoptVerdict(runScript.apply(duplicates), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
+        Verdict verdict = runScript.apply(
+                fields -> ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(fields), answer)), duplicates);
+        // The rescore has scanned only what the filters of its time would discard.
+        if (verdict.getTargetsCount() == 0
+                && plan.isRescored(rescanUndo, answer)
+                && runScript.apply(UnaryOperator.identity(), repairedIds.startDelivery(mailbox, delivery)).getTargetsCount() > 0) {
+            verdict = JUNK_VERDICT;
+        }
+        return adoptVerdict(
+                checkDiscard(verdict, delivery, true), usesRecordedFilter ? 0 : filterUndo, delivery, duplicates);
     }
 
     /** Returns the delivery's recorded filter version, or null if its verdict cannot depend on the timeline. */
@@ -296,7 +322,7 @@ final class RepairEvaluator implements AutoCloseable {
                 delivery.getEmailId(),
                 delivery.parseEnvelope().getRecipient(),
                 SieveScript.MAX_HEADER_BYTES);
-        throw new UnfilterableEmailException();
+        throw new UnfilterableEmailException(NoChangeReason.HEADER_TOO_LARGE);
     }
 
     private Verdict runProgram(
