@@ -577,7 +577,10 @@ class Mailbox:
         for position, record in enumerate(self.history):
             verb = record.verb
             if verb.is_import and any(position in repair.positions and repair.cancelled_actor == verb.actor for repair, _ in in_force):
-                revoked_ids.update((position, 0) for family_id, _ in verb.created if family_id == position or (family_id, 0) in revoked_ids)
+                family_id, imported = verb.created[0]
+                if all(message.content != imported.content or key in revoked_ids
+                       for key, message in self.history[position - 1].get_family(family_id).messages.items()):
+                    revoked_ids.add((position, 0))
             source_ids = tuple(item.message_id for item in verb.named) if verb.kind is Kind.COPY else verb.restored_ids
             revoked_ids.update((position, ordinal) for ordinal, source_id in enumerate(source_ids) if source_id in revoked_ids)
         return frozenset(revoked_ids)

@@ -43,6 +43,16 @@ public interface ReplaySource extends LiveMailboxView {
     /** Returns the emails that have a live message and the nonzero {@code messageIdHash}. */
     List<EmailId> listLiveEmails(long messageIdHash);
 
+    /** Returns the latest emails without a Message-ID that have a live message and this body size. It can scan the mailbox. */
+    List<EmailId> listAnonymousEmails(int bodySizeBytes);
+
+    /** Returns the email of the source of the Append that created {@code id}, or null without one in the retained history. */
+    @Nullable
+    EmailId findSourceId(EmailId id);
+
+    /** Returns whether a Deliver in the retained history created the email. */
+    boolean isDelivered(EmailId id);
+
     /** Returns a digest of the email's bytes, without the header fields that synchronizers add. */
     ByteString computeContentDigest(EmailId id);
 }

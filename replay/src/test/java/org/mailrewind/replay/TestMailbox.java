@@ -343,6 +343,22 @@ final class TestMailbox implements ReplaySource, RepairFilter {
                 .toList();
     }
 
+    /** Every email here has a Message-ID, and each upload has its original's bytes. */
+    @Override
+    public List<EmailId> listAnonymousEmails(int bodySizeBytes) {
+        return List.of();
+    }
+
+    @Override
+    public EmailId findSourceId(EmailId id) {
+        return null;
+    }
+
+    @Override
+    public boolean isDelivered(EmailId id) {
+        return !originalsByEmail.containsKey(id);
+    }
+
     @Override
     public ByteString computeContentDigest(EmailId id) {
         return ByteString.copyFromUtf8(findOriginal(id).toString());

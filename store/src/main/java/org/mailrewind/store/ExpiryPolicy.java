@@ -83,7 +83,9 @@ public final class ExpiryPolicy {
                                 && (head.scriptPosition == 0 || !OutboxTable.hasQueuedEntry(shard.rows, key));
                     }
                     case Keys.UID_REDIRECT, Keys.LOCAL_DELETION, Keys.FORWARDED_COPY ->
-                        isRedirectExpired(value, mailboxHorizon);
+                        isRedirectExpired(value, mailboxHorizon)
+                                && (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                                        || isOlderThan(value, UidRedirect.MIN_LIFETIME_MS));
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
                     // Imports have duplicate records too, and need them however short the window is.
                     case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->

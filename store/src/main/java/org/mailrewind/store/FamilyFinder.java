@@ -1,5 +1,9 @@
 package org.mailrewind.store;
 
+import java.util.Collections;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.rules.FamilyVerb;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,7 +27,11 @@ public final class FamilyFinder {
     /** A scan of this many message rows occupies the apply thread for about 0.1 s. */
     public static final int MAX_SCANNED_ROW_COUNT = 200_000;
 
+    /** Bounds the history rows that the apply thread reads for one email. */
+    private static final int MAX_SOURCE_COUNT = 16;
+
     private final StoredMailbox mailbox;
+    private final Map<EmailId, Set<EmailId>> sourceIdsByEmail = new HashMap<>();
     private final Map<EmailId, ByteString> digestsByEmail = new HashMap<>();
 
     public FamilyFinder(StoredMailbox mailbox) {
@@ -46,14 +54,51 @@ public final class FamilyFinder {
 
     /** Maps the email of each of {@code members}, which need no guard, to the messages with its bytes and those that share their guards. */
     public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members) {
+        return findFamilies(members, false);
+    }
+
+    /** @param followsSources whether a family includes the emails that the sources of retained Appends link */
+    public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members, boolean followsSources) {
         return findFamilies(
                 members.stream().map(StoredMessage::emailId).toList(),
+                followsSources,
                 search -> search.findMessages(members, MAX_SCANNED_ROW_COUNT));
+    }
+
+    /** Returns the verb that created the email, or null if it has left the retained history. */
+    public @Nullable Verb findCreatingVerb(EmailId id) {
+        HistoryRecord record = id.value() > mailbox.getHorizon().position()
+                ? mailbox.getHistory().findOutline(id.value())
+                : null;
+        return record == null ? null : record.getVerb();
+    }
+
+    /** Returns the email of the source of the retained Append that created {@code id}, or null. */
+    public @Nullable EmailId findSourceId(EmailId id) {
+        Verb verb = findCreatingVerb(id);
+        return verb != null && verb.hasAppend() && FamilyVerb.hasSource(verb)
+                ? new EmailId(verb.getMessages(0).getEmailId())
+                : null;
+    }
+
+    /** Follows at most {@link #MAX_SOURCE_COUNT} sources, and returns {@code id} and their emails. */
+    private Set<EmailId> collectSourceIds(EmailId id) {
+        return sourceIdsByEmail.computeIfAbsent(id, _ -> Stream.iterate(id, Objects::nonNull, this::findSourceId)
+                .limit(1 + MAX_SOURCE_COUNT)
+                .collect(Collectors.toSet()));
+    }
+
+    /** Returns an upper bound of the bytes that a search for the equals of the email hashes. */
+    public long countHashedBytes(EmailId emailId) {
+        long otherCount = listCandidateIds(emailId).stream()
+                .filter(id -> !id.equals(emailId) && getBodySizeBytes(id) == getBodySizeBytes(emailId))
+                .count();
+        return otherCount == 0 ? 0 : (1 + otherCount) * mailbox.emails.get(emailId).sizeBytes();
     }
 
     /** Like {@link #findFamilies(Collection)}, for stored emails that need not have a message. */
     public Map<EmailId, List<StoredMessage>> findEmailFamilies(Collection<EmailId> ids) {
-        return findFamilies(ids, search -> search.findMessages(List.of(), MAX_SCANNED_ROW_COUNT));
+        return findFamilies(ids, false, search -> search.findMessages(List.of(), MAX_SCANNED_ROW_COUNT));
     }
 
     /**
@@ -63,7 +108,7 @@ public final class FamilyFinder {
      */
     public Map<EmailId, List<StoredMessage>> findCompleteFamilies(
             Collection<EmailId> ids, Consumer<StoredMessage> listener) {
-        return findFamilies(ids, search -> {
+        return findFamilies(ids, false, search -> {
             List<StoredMessage> messages = new ArrayList<>();
             search.visitMessages(List.of(), Long.MAX_VALUE, listener.andThen(messages::add));
             return messages;
@@ -71,9 +116,9 @@ public final class FamilyFinder {
     }
 
     private Map<EmailId, List<StoredMessage>> findFamilies(
-            Collection<EmailId> ids, Function<EmailMessageSearch, List<StoredMessage>> runSearch) {
+            Collection<EmailId> ids, boolean followsSources, Function<EmailMessageSearch, List<StoredMessage>> runSearch) {
         Map<EmailId, Set<EmailId>> equalIdsByEmail = new HashMap<>();
-        ids.forEach(id -> equalIdsByEmail.computeIfAbsent(id, this::listEqualEmailIds));
+        ids.forEach(id -> equalIdsByEmail.computeIfAbsent(id, _ -> listRelatedEmailIds(id, followsSources)));
         Set<EmailId> emailIds =
                 equalIdsByEmail.values().stream().flatMap(Set::stream).collect(Collectors.toSet());
         Map<EmailId, List<StoredMessage>> messagesByEmail =
@@ -115,10 +160,11 @@ public final class FamilyFinder {
         return null;
     }
 
-    private Set<EmailId> listEqualEmailIds(EmailId emailId) {
+    private Set<EmailId> listRelatedEmailIds(EmailId emailId, boolean followsSources) {
         Set<EmailId> equalIds = new LinkedHashSet<>(List.of(emailId));
         listCandidateIds(emailId).stream()
-                .filter(id -> haveEqualContent(id, emailId))
+                .filter(id -> haveEqualContent(id, emailId)
+                        || (followsSources && !Collections.disjoint(collectSourceIds(id), collectSourceIds(emailId))))
                 .forEach(equalIds::add);
         return equalIds;
     }
@@ -128,7 +174,7 @@ public final class FamilyFinder {
         return hash == 0 ? List.of() : mailbox.emails.listEmailIds(hash);
     }
 
-    private boolean haveEqualContent(EmailId first, EmailId second) {
+    public boolean haveEqualContent(EmailId first, EmailId second) {
         return first.equals(second)
                 || (getBodySizeBytes(first) == getBodySizeBytes(second)
                         && getDigest(first).equals(getDigest(second)));

@@ -587,7 +587,7 @@ public final class MailboxWriter extends StoredMailbox {
                 forwardedFamilies = finder.findFamilies(forwardedIds.stream()
                         .map(messageId -> getStoredMessage(messageId.value()))
                         .filter(message -> message.guard() == null)
-                        .toList());
+                        .toList(), getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5));
             }
             return forwardedFamilies;
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import java.time.Duration;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -23,6 +24,9 @@ public record UidRedirect(
         long modseq,
         State state,
         boolean isLegacy) {
+    /** However short the retention window is, forwarding outlasts the connections that have not heard of the cutover. */
+    public static final long MIN_LIFETIME_MS = Duration.ofDays(1).toMillis();
+
     /** Stored by ordinal, and {@code UNKNOWN} as an absent byte. */
     public enum State {
         /** Moved, with or without \Deleted. */

@@ -20,6 +20,7 @@ final class WriteSet {
     private final PendingMoves moves;
     private final MessageSet messages;
     private final boolean shardGuardsDeletion;
+    private final boolean canListRetiredUids;
 
     /** The UIDs of the command's set that it can name although the view lacks them. A sequence number has none. */
     private final UidSet writtenUids;
@@ -32,7 +33,9 @@ final class WriteSet {
         folder = session.getSelectedFolder();
         view = folder.getView();
         moves = session.getPendingMoves();
-        shardGuardsDeletion = session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+        FeatureLevel level = session.getServices().client().getFeatureLevel();
+        shardGuardsDeletion = level.isAtLeast(FeatureLevel.RELEASE_0_3);
+        canListRetiredUids = level.isAtLeast(FeatureLevel.RELEASE_0_4);
         writtenUids = messages.byUid() || messages.set().hasSavedResult()
                 ? view.resolveAsWritten(messages.set(), messages.byUid())
                 : UidSet.EMPTY;
@@ -48,7 +51,7 @@ final class WriteSet {
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
     Selection selectForTransfer(boolean isMove) {
-        UidSet uids = isMove ? namedUids : addMovedUids().union(findMarkedUids());
+        UidSet uids = (isMove ? namedUids : addMovedUids().union(findMarkedUids())).union(findQueuedUids());
         if (!isMove && moves.hasForwardedCopy(view.getFolderId())) {
             // The reply to the first of several queued COPY commands reports the expunges of them all.
             uids = uids.union(view.findUnreadExpunges(getUidRanges()));
@@ -56,6 +59,28 @@ final class WriteSet {
         return createSelection(uids, messages.set())
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
                 .build();
+    }
+
+    /**
+     * Returns the retired UIDs of the ranges that were built before a cutover. Such a range begins or ends with a retired
+     * UID, which a client that knows it to be gone would not write, and each of its UIDs exists or is forwarded.
+     */
+    private UidSet findQueuedUids() {
+        UidSet ranges = FolderView.findRangesWithBound(
+                view.findUnlistedRanges(getUidRanges()), uid -> uid < view.getUidNext() && !view.contains(uid));
+        if (ranges.isEmpty() || !canListRetiredUids) {
+            return UidSet.EMPTY;
+        }
+        UidSet absentUids = ranges.subtract(view.intersect(ranges));
+        UidSet forwardedUids = folder.findForwardedUids(absentUids);
+        UidSet missingUids = absentUids.subtract(forwardedUids);
+        UidSet.Builder gaplessRanges = new UidSet.Builder();
+        for (int i = 0; i < ranges.getRangeCount(); i++) {
+            if (missingUids.between(ranges.getFirst(i), ranges.getLast(i)).isEmpty()) {
+                gaplessRanges.addRange(ranges.getFirst(i), ranges.getLast(i));
+            }
+        }
+        return forwardedUids.intersect(gaplessRanges.build());
     }
 
     /** For adding \Deleted. */

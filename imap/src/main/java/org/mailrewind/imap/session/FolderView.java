@@ -191,7 +191,8 @@ public final class FolderView {
         expungedUids.addAll(removed);
     }
 
-    private static UidSet findRangesWithBound(UidSet ranges, LongPredicate boundTest) {
+    /** Returns those of {@code ranges} whose first or last UID satisfies {@code boundTest}. */
+    public static UidSet findRangesWithBound(UidSet ranges, LongPredicate boundTest) {
         UidSet.Builder result = new UidSet.Builder();
         for (int i = 0; i < ranges.getRangeCount(); i++) {
             if (boundTest.test(ranges.getFirst(i)) || boundTest.test(ranges.getLast(i))) {

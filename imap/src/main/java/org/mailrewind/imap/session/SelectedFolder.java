@@ -346,6 +346,20 @@ public final class SelectedFolder {
                 });
     }
 
+    /** Returns those of {@code uids} that a cutover has retired, and that are still forwarded. */
+    public UidSet findForwardedUids(UidSet uids) {
+        UidSet.Builder forwarded = new UidSet.Builder();
+        Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId());
+        readPages(
+                uids,
+                batch -> MailboxRequest.newBuilder().setListRetiredUids(selection.setUids(batch)),
+                (response, rest) -> {
+                    response.getRetiredUids().getUidsList().forEach(uid -> forwarded.add(Integer.toUnsignedLong(uid)));
+                    return rest;
+                });
+        return forwarded.build();
+    }
+
     /**
      * Returns the total size of the messages that a write to {@code uids} names, forwarded ones included. The shard
      * refuses if it would refuse to copy them for a missing message.

@@ -23,20 +23,32 @@ final class EditionIndex {
         final LongList unreadEmailIds = new LongArrayList(1);
 
         /** The keys are the hash of each Received field, the complement of that of the first, or else {@link #NO_RECEIVED}. */
-        final Long2ObjectMap<LongList> emailIdsByReceived = new Long2ObjectOpenHashMap<>(0);
+        final Long2ObjectMap<LongList> appendedIdsByReceived = new Long2ObjectOpenHashMap<>(0);
+
+        /** Two deliveries are no editions, even if they have equal Received fields from one second. */
+        final Long2ObjectMap<LongList> deliveredIdsByReceived = new Long2ObjectOpenHashMap<>(0);
 
         boolean hasOnlyEmail(long emailId) {
-            return emailIdsByReceived.isEmpty() && unreadEmailIds.size() == 1 && unreadEmailIds.getLong(0) == emailId;
+            return appendedIdsByReceived.isEmpty() && deliveredIdsByReceived.isEmpty() && unreadEmailIds.size() == 1 && unreadEmailIds.getLong(0) == emailId;
         }
 
         void takeEditions(long emailId, ReplaySource source, LongPredicate visitor) {
             for (long unreadId : unreadEmailIds) {
                 long[] hashes = source.listReceivedHashes(new EmailId(unreadId));
-                addKey(hashes.length == 0 ? NO_RECEIVED : ~hashes[0], unreadId);
-                Arrays.stream(hashes).forEach(hash -> addKey(hash, unreadId));
+                Long2ObjectMap<LongList> index =
+                        source.isDelivered(new EmailId(unreadId)) ? deliveredIdsByReceived : appendedIdsByReceived;
+                addKey(index, hashes.length == 0 ? NO_RECEIVED : ~hashes[0], unreadId);
+                Arrays.stream(hashes).forEach(hash -> addKey(index, hash, unreadId));
             }
             unreadEmailIds.clear();
             long[] hashes = source.listReceivedHashes(new EmailId(emailId));
+            takeMatches(appendedIdsByReceived, hashes, visitor);
+            if (!deliveredIdsByReceived.isEmpty() && !source.isDelivered(new EmailId(emailId))) {
+                takeMatches(deliveredIdsByReceived, hashes, visitor);
+            }
+        }
+
+        private static void takeMatches(Long2ObjectMap<LongList> emailIdsByReceived, long[] hashes, LongPredicate visitor) {
             LongStream keys = hashes.length == 0
                     ? Arrays.stream(emailIdsByReceived.keySet().toLongArray())
                     : LongStream.concat(
@@ -50,7 +62,7 @@ final class EditionIndex {
             });
         }
 
-        private void addKey(long key, long emailId) {
+        private static void addKey(Long2ObjectMap<LongList> emailIdsByReceived, long key, long emailId) {
             emailIdsByReceived.computeIfAbsent(key, _ -> new LongArrayList(1)).add(emailId);
         }
     }

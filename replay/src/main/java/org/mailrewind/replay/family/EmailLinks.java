@@ -44,6 +44,9 @@ final class EmailLinks {
 
     private final LongSet indexedIds = new LongOpenHashSet(0);
     private final LongSet listedHashes = new LongOpenHashSet(0);
+    private final IntSet listedAnonymousSizes = new IntOpenHashSet(0);
+    private final Long2LongMap firstIdsByHash = new Long2LongOpenHashMap(0);
+    private final LongSet sourceCheckedIds = new LongOpenHashSet(0);
     private final Map<ContentKey, Long> firstIdsByKey = new HashMap<>(0);
     private final Map<ByteString, Long> firstIdsByDigest = new HashMap<>(0);
     private final Long2LongMap contentIdsByEmail = new Long2LongOpenHashMap(0);
@@ -148,11 +151,35 @@ final class EmailLinks {
         }
         if (appendedIds.contains(emailId)) {
             appendedBodySizes.add(key.bodySizeBytes());
+            // An earlier catch-up has listed only the emails of its time.
+            listedHashes.remove(key.messageIdHash());
+            if (key.messageIdHash() == 0) {
+                listedAnonymousSizes.remove(key.bodySizeBytes());
+            }
+        }
+        long otherId = key.messageIdHash() == 0 || emailId > startPosition
+                ? 0
+                : firstIdsByHash.putIfAbsent(key.messageIdHash(), emailId);
+        if (otherId != 0) {
+            linkEarlierSources(otherId, source);
+            linkEarlierSources(emailId, source);
         }
         Long firstId = firstIdsByKey.putIfAbsent(key, emailId);
         if (firstId != null) {
             assignContentId(firstId, source);
             assignContentId(emailId, source);
+        }
+    }
+
+    /** Adds the links of the Appends before the observed records, so that a family does not depend on where those start. */
+    private void linkEarlierSources(long emailId, ReplaySource source) {
+        long id = emailId;
+        while (sourceCheckedIds.add(id)) {
+            EmailId sourceId = source.findSourceId(new EmailId(id));
+            if (sourceId != null) {
+                addLink(id, sourceId.value());
+                id = sourceId.value();
+            }
         }
     }
 
@@ -163,7 +190,7 @@ final class EmailLinks {
 
     long estimateSizeBytes() {
         return ENTRY_SIZE_BYTES
-                        * ((long) appendedIds.size() + unreadFamilyIds.size() + indexedIds.size() + listedHashes.size())
+                        * ((long) appendedIds.size() + unreadFamilyIds.size() + indexedIds.size() + listedHashes.size() + firstIdsByHash.size() + sourceCheckedIds.size())
                 + (long) Long.BYTES * unreadRemovedIds.size()
                 + OBJECT_ENTRY_SIZE_BYTES
                         * ((long) linksByEmail.size() + firstIdsByKey.size() + contentIdsByEmail.size());
@@ -186,6 +213,8 @@ final class EmailLinks {
             ContentKey key = source.findContentKey(new EmailId(emailId));
             if (key != null && key.messageIdHash() != 0 && listedHashes.add(key.messageIdHash())) {
                 source.listLiveEmails(key.messageIdHash()).forEach(id -> indexEmail(id.value(), source));
+            } else if (key != null && key.messageIdHash() == 0 && listedAnonymousSizes.add(key.bodySizeBytes())) {
+                source.listAnonymousEmails(key.bodySizeBytes()).forEach(id -> indexEmail(id.value(), source));
             }
         }
     }

@@ -95,7 +95,7 @@ final class FamilyReplay {
             delivered = null;
         }
         if (cancellingUndo != 0 && part.createsEmail && record.getOperationId() != 0) {
-            revokeImport(new EmailId(record.getPosition()));
+            revokeImport(new EmailId(record.getPosition()), context);
         }
         context.messageCount -= getMessageCount();
         timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);
@@ -104,9 +104,11 @@ final class FamilyReplay {
         cachedResult = null;
     }
 
-    /** Rule 13. The owner knows the bytes of an import that joined one of the owner's families. */
-    private void revokeImport(EmailId id) {
-        if (id.value() == firstEmailId || timeline.isRevoked(new EmailId(firstEmailId))) {
+    /** Rule 13. The owner may rely on the import of bytes that the live mailbox already had. */
+    private void revokeImport(EmailId id, ReplayContext context) {
+        if (live.listMessages().stream()
+                .map(Message::emailId)
+                .noneMatch(other -> !timeline.isRevoked(other) && context.getContentId(other) == context.getContentId(id))) {
             timeline.revokeEmail(id);
         }
     }

@@ -9,16 +9,16 @@ import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.Repair;
 
 /** The repairs in force in one plan of one mailbox: those that reached it and are not reverted. */
-final class ActiveRepairs {
+public final class ActiveRepairs {
     /** @param cutoverPosition the mailbox's Cutover for the repair, or {@link Long#MAX_VALUE} for the open one */
-    record BoundedRepair(Repair repair, long cutoverPosition) {}
+    public record BoundedRepair(Repair repair, long cutoverPosition) {}
 
     /** By descending undo number. */
     private final List<BoundedRepair> inForce = new ArrayList<>(1);
 
     private final LongSet revertedUndos = new LongOpenHashSet(0);
 
-    ActiveRepairs(List<BoundedRepair> repairs) {
+    public ActiveRepairs(List<BoundedRepair> repairs) {
         List<BoundedRepair> highestFirst = new ArrayList<>(repairs);
         highestFirst.sort(Comparator.comparingLong(bounded -> -bounded.repair().undo()));
         for (BoundedRepair bounded : highestFirst) {
@@ -34,12 +34,12 @@ final class ActiveRepairs {
                 .anyMatch(bounded -> !bounded.repair().cancelledClients().isEmpty());
     }
 
-    boolean isReverted(long undo) {
+    public boolean isReverted(long undo) {
         return revertedUndos.contains(undo);
     }
 
     /** Returns the highest undo that cancels the verb, or zero. */
-    long findCancellingUndo(RecordOutline outline) {
+    public long findCancellingUndo(RecordOutline outline) {
         for (int index = 0; index < inForce.size(); index++) {
             BoundedRepair bounded = inForce.get(index);
             if (outline.getPosition() < bounded.cutoverPosition()

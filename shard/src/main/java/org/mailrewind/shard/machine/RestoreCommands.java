@@ -1,5 +1,8 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Message;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +32,22 @@ public final class RestoreCommands {
         this.shard = shard;
     }
 
-    /** Returns whether the live {@code family} of a removed email makes its restore to {@code destination} a duplicate. */
-    public static boolean isPresent(StoredMailbox mailbox, List<StoredMessage> family, String destination) {
+    /** Returns the messages of the live {@code family} that can stand for the removed email. Below level 5, all of them can. */
+    public static List<Message> listEqualMessages(
+            StoredMailbox mailbox, FamilyFinder finder, EmailId emailId, List<StoredMessage> family) {
         return family.stream()
+                .filter(member -> !mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                        || finder.haveEqualContent(member.emailId(), emailId))
                 .map(mailbox::toMessage)
-                .anyMatch(message -> message.isKept()
-                        || (!message.hasDeletedFlag() && message.folder().equals(destination)));
+                .toList();
+    }
+
+    /** Returns whether one of {@code equalMessages} makes a restore to {@code destination} a duplicate. */
+    public static boolean isPresent(List<Message> equalMessages, String destination, boolean ignoresOtherFolders) {
+        return equalMessages.stream()
+                .anyMatch(message -> message.folder().equals(destination)
+                        ? !message.hasDeletedFlag()
+                        : message.isKept() && !ignoresOtherFolders);
     }
 
     ControlResponse start(RestoreRequest request) {
@@ -72,13 +85,14 @@ public final class RestoreCommands {
                             && email.usage().messageCount() <= command.getMessageCountsOrDefault(id.value(), 0);
                 })
                 .toList();
-        Map<EmailId, List<StoredMessage>> families = new FamilyFinder(mailbox).findEmailFamilies(storedIds);
+        FamilyFinder finder = new FamilyFinder(mailbox);
+        Map<EmailId, List<StoredMessage>> families = finder.findEmailFamilies(storedIds);
         Restore.Builder restore = Restore.newBuilder().setDestination(destination);
         long sizeBytes = 0;
         for (RestoredMessage message : selected.getMessagesList()) {
             EmailId id = new EmailId(message.getEmailId());
             List<StoredMessage> family = families.get(id);
-            if (family != null && !isPresent(mailbox, family, destination)) {
+            if (family != null && !isPresent(listEqualMessages(mailbox, finder, id, family), destination, command.getSecondFolderEmailIdsList().contains(id.value()))) {
                 sizeBytes += mailbox.getEmails().get(id).sizeBytes();
                 restore.addMessages(message.toBuilder().setEqualMessageId(findGuardedId(family)));
             }
@@ -86,12 +100,22 @@ public final class RestoreCommands {
         if (restore.getMessagesCount() > 0) {
             Refusals.checkQuota(
                     mailbox, sizeBytes, new QuotaReservations(log.shard(), mailbox.getId()).getTotalBytes());
-            new FolderCommands(log).ensureSubscribedFolder(destination);
+            createFolder(log, destination);
             log.apply(Verb.newBuilder().setRestore(restore));
         } else if (selected.getMessagesCount() == 0) {
-            new FolderCommands(log).ensureSubscribedFolder(destination);
+            createFolder(log, destination);
         }
         return restore.getMessagesCount();
+    }
+
+    /** Mail programs hide the mail that a later restore puts into an unsubscribed ancestor. */
+    private static void createFolder(VerbLog log, String name) {
+        FolderCommands folders = new FolderCommands(log);
+        if (log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                && log.mailbox().getFolders().find(name) == null) {
+            FolderNames.listAncestors(name).forEach(folders::ensureSubscribedFolder);
+        }
+        folders.ensureSubscribedFolder(name);
     }
 
     private static long findGuardedId(List<StoredMessage> family) {

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.request;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,6 @@ import org.mailrewind.store.ShardView;
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
 public final class ControlService {
     private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
-    private static final ByteString NEXT_RESTORE_PAGE = ByteString.copyFromUtf8("next");
 
     /** The admin API and the coordinator have stopped waiting for a scan by then. */
     private static final Duration SCAN_QUEUE_TIMEOUT = Duration.ofSeconds(15);
@@ -76,7 +76,10 @@ public final class ControlService {
             case CREATE_MAILBOXES -> createMailboxes(request);
             case PURGE -> purge(request);
             case RESTORE -> restore(request);
-            case LIST_DELETED_MAIL -> scan(view -> RestoreQuery.listDeletedMail(view, request.getListDeletedMail()));
+            case LIST_DELETED_MAIL -> scan(view -> ControlResponse.newBuilder()
+                    .setDeletedMail(createRestoreQuery(view, request.getListDeletedMail().getSelection())
+                            .listDeletedMail(request.getListDeletedMail().getLimit()))
+                    .build());
             case PREVIEW_PURGE ->
                 scan(view -> PurgeQuery.countPage(view, request.getPreviewPurge(), request.getPage()));
             case GET_RETENTION,
@@ -140,11 +143,20 @@ public final class ControlService {
     /** Each page selects what is still missing, so the last is an empty one. */
     private CompletableFuture<ControlResponse> restore(ControlRequest request) {
         RestoreRequest restore = request.getRestore();
+        // The token of a leader of release 0.4.0 has no id.
+        long firstEmailId = request.getPage().size() == Long.BYTES ? request.getPage().asReadOnlyByteBuffer().getLong() : 0;
         return logOperationBoundary(request.getPage(), Command.newBuilder().setStartRestore(restore))
-                .thenCompose(_ -> scan(view -> RestoreQuery.selectPage(view, restore)))
-                .thenCompose(commands -> logInSequence(commands)
+                .thenCompose(_ -> scan(view -> createRestoreQuery(view, restore).selectPage(firstEmailId)))
+                .thenCompose(page -> logInSequence(page.commands())
                         .thenCompose(_ -> finishPage(
-                                restore.getOperationId(), commands.isEmpty() ? ByteString.EMPTY : NEXT_RESTORE_PAGE)));
+                                restore.getOperationId(),
+                                page.commands().isEmpty()
+                                        ? ByteString.EMPTY
+                                        : ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, page.firstEmailId())))));
+    }
+
+    private static RestoreQuery createRestoreQuery(ShardView view, RestoreRequest request) {
+        return new RestoreQuery(view, request, RestoreQuery.MAX_WINDOW_REMOVAL_COUNT);
     }
 
     /** Other writes apply between the commands. */

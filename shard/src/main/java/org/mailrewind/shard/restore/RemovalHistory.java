@@ -1,5 +1,19 @@
 package org.mailrewind.shard.restore;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.ChangeKind;
+import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.RestoredMessage;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.plan.ActiveRepairs;
+import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.restore.FolderTimeline.FolderName;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.state.StageRanges;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -30,94 +44,137 @@ import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.StoredMailbox;
 
-/** What one pass over a mailbox's retained history says of its removed messages and folders. */
+/** The removals of one {@link EmailWindow} that no repair in force has cancelled or overridden, from one pass over the history. */
 final class RemovalHistory {
     /** Covers an entry here, and those that a selection makes for it. */
-    private static final int ENTRY_SIZE_BYTES = 600;
+    static final int ENTRY_SIZE_BYTES = 600;
 
-    /** Follows the renames of a folder. */
-    static final class FolderName {
-        String value;
+    private static final int ID_ENTRY_SIZE_BYTES = 64;
 
-        FolderName(String value) {
-            this.value = value;
-        }
-    }
+    /**
+     * @param flags without \Deleted
+     * @param arrival orders the messages of a folder as their UIDs did
+     * @param isOfDeletedFolder whether the deletion of its folder removed it, and it lacked \Deleted
+     */
+    record RemovedMessage(
+            long messageId,
+            EmailId emailId,
+            FolderName folder,
+            FlagSet flags,
+            Removal removal,
+            long arrival,
+            boolean isOfDeletedFolder) {}
 
-    /** @param flags without \Deleted */
-    record RemovedMessage(EmailId emailId, FolderName folder, FlagSet flags, Removal removal) {}
+    /** One message of a Restore that is in force. */
+    record Restoration(EmailId emailId, long position, long operationId, FolderName folder) {}
 
     /** Oldest first. */
     final List<RemovedMessage> messages = new ArrayList<>();
 
-    /** The emails that the restore with {@code operationId} has already brought back. */
-    final LongList restoredEmailIds = new LongArrayList();
+    final List<Restoration> restorations = new ArrayList<>();
+    final FolderTimeline folders;
 
     private final StoredMailbox mailbox;
+    private final EmailWindow window;
     private final MemoryMeter memory;
     private final long sinceMs;
-    private final long operationId;
-    private final Map<String, FolderName> namesByValue = new HashMap<>();
-    private final Map<String, Removal> deletionsByFolder = new TreeMap<>();
-    private final Set<String> recreatedFolders = new HashSet<>();
-    private final Map<EmailId, EmailId> firstIdsByEmail = new HashMap<>();
-    private final Long2LongMap importIdsByEmail = new Long2LongOpenHashMap();
-    private final NavigableSet<Long> undos = new TreeSet<>();
-    private final Set<Long> cancelledOperations = new HashSet<>();
+    private final List<BoundedRepair> appliedRepairs = new ArrayList<>(0);
+    private final ActiveRepairs repairs;
+    private final RecordOutline outline = new RecordOutline();
+    private final LongSet cancelledImportIds = new LongOpenHashSet(0);
+    private final Long2LongMap arrivalsByMessage = new Long2LongOpenHashMap(0);
 
-    /** @param sinceMs earlier removals are omitted, which bounds the memory */
-    RemovalHistory(StoredMailbox mailbox, long sinceMs, long operationId, MemoryMeter memory) {
-        this.operationId = operationId;
-        this.sinceMs = sinceMs;
+    /** The last Cutover in force that restored each message. */
+    private final Long2LongMap cutoverPositionsByMessage = new Long2LongOpenHashMap(0);
+
+    /** @param sinceMs earlier removals are omitted */
+    RemovalHistory(StoredMailbox mailbox, Address address, EmailWindow window, long sinceMs, MemoryMeter memory) {
         this.mailbox = mailbox;
+        this.window = window;
+        this.sinceMs = sinceMs;
         this.memory = memory;
-        try (HistoryCursor history =
-                mailbox.getHistory().openOutlines(mailbox.getHorizon().position())) {
+        folders = new FolderTimeline(memory);
+        long horizonPosition = mailbox.getHorizon().position();
+        // The horizon crosses an undo only whole, so the Cutover and the repair outlast each verb that they cancel.
+        mailbox.getHistory().visitLayoutEntries(horizonPosition, entry -> addRepair(entry, address), _ -> {});
+        repairs = new ActiveRepairs(appliedRepairs);
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(horizonPosition)) {
             history.forEachRemaining(this::visitRecord);
         }
-        collectCancelledOperations();
+        messages.removeIf(message ->
+                cutoverPositionsByMessage.get(message.messageId()) > message.removal().getPosition());
     }
 
-    /** Returns the last deletion of each folder that has not returned, by name. */
-    Map<String, Removal> listDeletedFolders() {
-        Map<String, Removal> deletions = new TreeMap<>(deletionsByFolder);
-        deletions.keySet().removeAll(recreatedFolders);
-        return deletions;
-    }
-
-    /** Returns the first email of the chain of Append sources that leads to {@code id}, or {@code id} itself. */
-    EmailId getFirstId(EmailId id) {
-        return firstIdsByEmail.getOrDefault(id, id);
-    }
-
-    /** Returns the emails that were appended with a source. */
-    Set<EmailId> getLinkedIds() {
-        return firstIdsByEmail.keySet();
-    }
-
-    boolean isImportCancelled(EmailId id) {
-        return cancelledOperations.contains(importIdsByEmail.get(id.value()));
+    private void addRepair(HistoryRecord entry, Address address) {
+        if (entry.getVerb().hasCutover()) {
+            ResolvedRepair repair = UndoRows.getAppliedRepair(
+                    mailbox.getShard(), entry.getVerb().getCutover().getUndo());
+            appliedRepairs.add(new BoundedRepair(
+                    ShardPlan.toRepair(StageRanges.restrictToMailbox(repair, address)), entry.getPosition()));
+        }
     }
 
     private void visitRecord(HistoryRecord record) {
         Verb verb = record.getVerb();
-        if (Verbs.isRemoval(verb) && record.getTimeMs() >= sinceMs) {
-            visitRemoval(record);
-        } else if (verb.hasAppend() && record.getOperationId() != 0) {
-            memory.accept(4 * Long.BYTES);
-            importIdsByEmail.put(record.getPosition(), record.getOperationId());
-        } else if (verb.hasAppend() && FamilyVerb.hasSource(verb)) {
-            memory.accept(ENTRY_SIZE_BYTES);
-            firstIdsByEmail.put(
-                    new EmailId(record.getPosition()),
-                    getFirstId(new EmailId(verb.getMessages(0).getEmailId())));
-        } else if (verb.hasRestore() && record.getOperationId() == operationId) {
-            memory.accept(2L * Long.BYTES * verb.getRestore().getMessagesCount());
-            verb.getRestore().getMessagesList().forEach(message -> restoredEmailIds.add(message.getEmailId()));
-        } else if (verb.hasCutover()) {
-            undos.add(verb.getCutover().getUndo());
+        if (verb.hasCutover()) {
+            if (!repairs.isReverted(verb.getCutover().getUndo())) {
+                mailbox.getHistory().visitChanges(record, change -> visitChange(change, record.getPosition()));
+            }
+            mailbox.getHistory().visitLayoutEvents(record, folders::followCutoverEvent);
+        } else if (isCancelled(record)) {
+            if (verb.hasAppend() && record.getOperationId() != 0 && window.isRelevant(record.getPosition())) {
+                memory.accept(ID_ENTRY_SIZE_BYTES);
+                cancelledImportIds.add(record.getPosition());
+            }
+            mailbox.getHistory().visitLayoutEvents(record, folders::followCancelledEvent);
+        } else {
+            if (Verbs.isRemoval(verb) && record.getTimeMs() >= sinceMs) {
+                visitRemoval(record);
+            }
+            mailbox.getHistory().visitLayoutEvents(record, folders::followEvent);
+            for (int index = 0; verb.hasMove() && index < verb.getMessagesCount(); index++) {
+                if (window.contains(verb.getMessages(index).getEmailId())) {
+                    putEntry(
+                            arrivalsByMessage,
+                            verb.getMessages(index).getMessageId(),
+                            MessageId.of(record.getPosition(), index).value());
+                }
+            }
+            visitRestore(record);
         }
-        mailbox.getHistory().visitLayoutEvents(record, event -> visitLayoutEvent(event, verb));
+    }
+
+    private boolean isCancelled(HistoryRecord record) {
+        if (appliedRepairs.isEmpty() || !Verbs.isCancellable(record.getVerb())) {
+            return false;
+        }
+        byte[] bytes = record.toByteArray();
+        return repairs.findCancellingUndo(outline.read(bytes, 0, bytes.length)) != 0;
+    }
+
+    private void visitChange(ChangeRecord change, long position) {
+        if (change.getKind() == ChangeKind.CHANGE_KIND_RESTORED && window.isRelevant(change.getEmailId())) {
+            putEntry(cutoverPositionsByMessage, change.getMessageId(), position);
+        }
+    }
+
+    private void putEntry(Long2LongMap valuesByMessage, long messageId, long value) {
+        if (valuesByMessage.put(messageId, value) == 0) {
+            memory.accept(ID_ENTRY_SIZE_BYTES);
+        }
+    }
+
+    private void visitRestore(HistoryRecord record) {
+        for (RestoredMessage message : record.getVerb().getRestore().getMessagesList()) {
+            if (window.isRelevant(message.getEmailId())) {
+                memory.accept(2L * ID_ENTRY_SIZE_BYTES);
+                restorations.add(new Restoration(
+                        new EmailId(message.getEmailId()),
+                        record.getPosition(),
+                        record.getOperationId(),
+                        folders.getFolder(record.getVerb().getRestore().getDestination())));
+            }
+        }
     }
 
     private void visitRemoval(HistoryRecord record) {
@@ -131,51 +188,25 @@ final class RemovalHistory {
                 .build();
         for (MessageImages images : record.getImagesList()) {
             FlagSet flags = Flags.remove(images.getBefore().getFlags(), Flags.of(Flags.DELETED));
-            if (!images.hasAfter() && !images.getUnchanged() && !Flags.hasKeyword(flags, Flags.UNDO_NOTICE_KEYWORD)) {
+            if (!images.hasAfter()
+                    && !images.getUnchanged()
+                    && !Flags.hasKeyword(flags, Flags.UNDO_NOTICE_KEYWORD)
+                    && !cancelledImportIds.contains(images.getEmailId())
+                    && window.isRelevant(images.getEmailId())) {
                 memory.accept(ENTRY_SIZE_BYTES + Flags.estimateKeywordBytes(flags));
-                FolderName folder =
-                        namesByValue.computeIfAbsent(images.getBefore().getFolder(), FolderName::new);
-                messages.add(new RemovedMessage(new EmailId(images.getEmailId()), folder, flags, removal));
+                messages.add(new RemovedMessage(
+                        images.getMessageId(),
+                        new EmailId(images.getEmailId()),
+                        folders.getFolder(images.getBefore().getFolder()),
+                        flags,
+                        removal,
+                        arrivalsByMessage.getOrDefault(images.getMessageId(), images.getMessageId()),
+                        verb.hasDeleteFolder() && !Flags.hasAny(images.getBefore().getFlags(), Flags.DELETED)));
             }
         }
         if (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial()) {
-            memory.accept(ENTRY_SIZE_BYTES + verb.getSerializedSize() / (1 + verb.getMessagesCount()));
-            deletionsByFolder.put(verb.getDeleteFolder().getName(), removal);
-            recreatedFolders.remove(verb.getDeleteFolder().getName());
-        }
-    }
-
-    private void visitLayoutEvent(LayoutEvent event, Verb verb) {
-        switch (event.getKind()) {
-            case LAYOUT_EVENT_KIND_FOLDER_CREATED -> recreatedFolders.add(event.getName());
-            case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> {
-                namesByValue.remove(event.getName());
-                if (verb.hasCutover()) {
-                    recreatedFolders.remove(event.getName());
-                }
-            }
-            case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> {
-                recreatedFolders.add(event.getNewName());
-                FolderName name = namesByValue.remove(event.getName());
-                if (name != null) {
-                    name.value = event.getNewName();
-                    namesByValue.put(name.value, name);
-                }
-            }
-            default -> {}
-        }
-    }
-
-    /** The horizon crosses an undo only whole, so the Cutover and the repair outlast each verb that they cancel. */
-    private void collectCancelledOperations() {
-        Set<Long> revertedUndos = new HashSet<>();
-        for (long undo : undos.reversed()) {
-            if (!revertedUndos.contains(undo)) {
-                Repair repair =
-                        UndoRows.getAppliedRepair(mailbox.getShard(), undo).getRepair();
-                revertedUndos.addAll(repair.getRevertedUndosList());
-                cancelledOperations.addAll(repair.getCancelledOperationsList());
-            }
+            memory.accept(ENTRY_SIZE_BYTES);
+            folders.addDeletion(verb.getDeleteFolder().getName(), removal);
         }
     }
 }

@@ -1,5 +1,10 @@
 package org.mailrewind.shard.restore;
 
+import java.util.Comparator;
+import java.util.stream.Collectors;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.restore.RemovalHistory.Restoration;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,8 +31,13 @@ import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 
-/** What a restore adds to one mailbox: each missing family's last matching removal, and the deleted folders. */
+/** What a restore adds from one {@link EmailWindow}: the last matching removal of each missing content, and the deleted folders. */
 final class RestoreSelection {
+    static final Comparator<RemovedMessage> NEWEST_FIRST = Comparator.comparingLong(
+                    (RemovedMessage message) -> message.removal().getPosition())
+            .thenComparingLong(RemovedMessage::arrival)
+            .reversed();
+
     private static final int LIVE_MESSAGE_SIZE_BYTES = 300;
 
     /** What two emails with equal bytes have in common. */
@@ -41,28 +51,34 @@ final class RestoreSelection {
     long sizeBytes;
     long existingCount;
 
+    /** The emails that return to a second folder, and how many messages each gets. */
+    final Map<EmailId, Integer> countsBySecondFolderEmail = new HashMap<>();
+
+    final FamilyFinder finder;
+
+    private final EmailWindow window;
     private final RestoreRequest request;
     private final long endPosition;
-    private final FamilyFinder finder;
-    private final RemovalHistory history;
     private final Map<EmailId, StoredEmail> emailsById = new HashMap<>();
     private final Map<ContentKey, EmailId> firstIdsByKey = new HashMap<>();
     private final Map<ByteString, EmailId> firstIdsByDigest = new HashMap<>();
-    private final Map<EmailId, EmailId> familyIdsByEmail = new HashMap<>();
+    private final Map<EmailId, EmailId> contentIdsByEmail = new HashMap<>();
 
-    /** @param endPosition a family that has had a later removal is omitted, so that a restore never competes with the user */
-    RestoreSelection(ShardReader shard, RestoreRequest request, long endPosition, MemoryMeter memory) {
+    /** @param endPosition an email that has had a later removal is omitted, so that a restore never competes with the user */
+    RestoreSelection(
+            StoredMailbox mailbox, RestoreRequest request, EmailWindow window, long endPosition, MemoryMeter memory) {
+        this.mailbox = mailbox;
         this.request = request;
+        this.window = window;
         this.endPosition = endPosition;
-        mailbox = Refusals.requireMailbox(
-                shard.findMailbox(MailboxId.of(new Address(request.getAddress()))), request.getAddress());
         finder = new FamilyFinder(mailbox);
-        history = new RemovalHistory(mailbox, request.getSinceMs(), request.getOperationId(), memory);
-        deletedFolders = history.listDeletedFolders();
+        RemovalHistory history =
+                new RemovalHistory(mailbox, new Address(request.getAddress()), window, request.getSinceMs(), memory);
+        deletedFolders = history.folders.listDeletedFolders();
         deletedFolders
                 .entrySet()
                 .removeIf(entry -> !matchesRequest(entry.getKey(), entry.getValue()) || isExisting(entry.getKey()));
-        addMissingMessages(selectLastRemovals(), memory);
+        addMissingMessages(history, memory);
     }
 
     String getDestination(RemovedMessage message) {
@@ -81,61 +97,99 @@ final class RestoreSelection {
         return getEmail(new EmailId(emailId)).usage().messageCount();
     }
 
-    /** Throws {@link RefusedException} if the messages do not fit. */
-    void checkQuota() {
-        if (sizeBytes > 0) {
-            Refusals.checkQuota(mailbox, sizeBytes, 0);
-        }
-    }
-
-    private List<RemovedMessage> selectLastRemovals() {
-        List<RemovedMessage> selected = new ArrayList<>();
-        Set<EmailId> decidedIds = new HashSet<>();
-        // A client can move a restored message to a disposal folder before the next selection, which would restore it
-        // again.
-        history.restoredEmailIds.forEach(id -> decidedIds.add(getFamilyId(new EmailId(id))));
+    private void addMissingMessages(RemovalHistory history, MemoryMeter memory) {
+        Map<EmailId, List<RemovedMessage>> removalsByContent = new HashMap<>();
+        Set<EmailId> emailIds = new HashSet<>();
         for (RemovedMessage message : history.messages.reversed()) {
-            if (history.isImportCancelled(message.emailId())) {
-                continue;
-            }
-            // Only a Purge has an operation id. An earlier removal of the same email must not get around it.
-            boolean isExcluded = message.removal().getPosition() > endPosition
-                    || (message.removal().getOperationId() != 0 && !request.getIncludesPurged());
-            if (isExcluded) {
-                decidedIds.add(getFamilyId(message.emailId()));
-            } else if (matchesRequest(message.folder().value, message.removal())
-                    && decidedIds.add(getFamilyId(message.emailId()))) {
-                selected.add(message);
+            if (findEmail(message.emailId()) != null) {
+                removalsByContent
+                        .computeIfAbsent(getContentId(message.emailId()), _ -> new ArrayList<>(1))
+                        .add(message);
+                if (matchesRequest(message.folder().value, message.removal())) {
+                    emailIds.add(message.emailId());
+                }
             }
         }
-        return selected;
-    }
-
-    private void addMissingMessages(List<RemovedMessage> selected, MemoryMeter memory) {
-        Set<EmailId> emailIds = new HashSet<>(history.getLinkedIds());
-        history.getLinkedIds().forEach(id -> emailIds.add(history.getFirstId(id)));
-        selected.forEach(message -> emailIds.add(message.emailId()));
-        emailIds.removeIf(id -> findEmail(id) == null);
-        Map<EmailId, List<StoredMessage>> liveMessagesByFamily = new HashMap<>();
+        Map<EmailId, List<Restoration>> restorationsByContent = history.restorations.stream()
+                .collect(Collectors.groupingBy(restoration -> getContentId(restoration.emailId())));
         // A missed message would be restored as a duplicate.
         Map<EmailId, List<StoredMessage>> families = finder.findCompleteFamilies(
                 emailIds, live -> memory.accept(LIVE_MESSAGE_SIZE_BYTES + Flags.estimateKeywordBytes(live.flags())));
-        families.forEach((id, live) -> {
-            if (!live.isEmpty()) {
-                liveMessagesByFamily
-                        .computeIfAbsent(getFamilyId(id), _ -> new ArrayList<>(1))
-                        .addAll(live);
-            }
-        });
-        for (RemovedMessage message : selected) {
-            List<StoredMessage> live = liveMessagesByFamily.getOrDefault(getFamilyId(message.emailId()), List.of());
-            if (RestoreCommands.isPresent(mailbox, live, getDestination(message))) {
-                existingCount++;
-            } else if (emailIds.contains(message.emailId())) {
-                messages.add(message);
-                sizeBytes += getSizeBytes(message);
+        removalsByContent.forEach((contentId, removals) ->
+                selectRemovals(removals, restorationsByContent.getOrDefault(contentId, List.of()), families));
+        messages.sort(NEWEST_FIRST);
+    }
+
+    /** Selects among the {@code removals} of one content, which are newest first. */
+    private void selectRemovals(
+            List<RemovedMessage> removals, List<Restoration> restorations, Map<EmailId, List<StoredMessage>> families) {
+        // Only a Purge has an operation id. An earlier removal of the same email must not get around it.
+        List<RemovedMessage> candidates = removals.stream()
+                .takeWhile(message -> message.removal().getPosition() <= endPosition
+                        && (message.removal().getOperationId() == 0 || request.getIncludesPurged()))
+                .filter(message -> matchesRequest(message.folder().value, message.removal()))
+                .toList();
+        if (candidates.isEmpty()) {
+            return;
+        }
+        RemovedMessage last = candidates.getFirst();
+        List<Message> live = RestoreCommands.listEqualMessages(
+                mailbox, finder, last.emailId(), Objects.requireNonNull(families.get(last.emailId())));
+        // A client can move a restored message to a disposal folder before the next selection, which would restore it
+        // again.
+        boolean isRestored = restorations.stream()
+                .anyMatch(restoration -> restoration.operationId() == request.getOperationId());
+        Map<String, RemovedMessage> selectedByFolder = new HashMap<>(2);
+        if (!isRestored && !RestoreCommands.isPresent(live, getDestination(last), false)) {
+            selectedByFolder.put(getDestination(last), last);
+        }
+        int firstFolderCount = selectedByFolder.size();
+        if (request.getDestination().isEmpty()
+                && removals.size() > 1
+                && mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            Set<String> folders = removals.stream().map(message -> message.folder().value).collect(Collectors.toSet());
+            for (RemovedMessage message : candidates) {
+                if (!selectedByFolder.containsKey(message.folder().value)
+                        && lacksSecondMessage(message, folders, restorations, live)) {
+                    selectedByFolder.put(message.folder().value, message);
+                }
             }
         }
+        for (RemovedMessage message : selectedByFolder.values()) {
+            if (window.contains(message.emailId().value())) {
+                messages.add(message);
+                sizeBytes += getSizeBytes(message);
+                if (selectedByFolder.size() > firstFolderCount) {
+                    countsBySecondFolderEmail.merge(message.emailId(), 1, Integer::sum);
+                }
+            }
+        }
+        if (selectedByFolder.isEmpty() && !isRestored && window.contains(last.emailId().value())) {
+            existingCount++;
+        }
+    }
+
+    /**
+     * Returns whether {@code message} returns to its deleted folder, although restores return its email to other folders too.
+     *
+     * @param folders those from which the email was removed
+     */
+    private static boolean lacksSecondMessage(
+            RemovedMessage message, Set<String> folders, List<Restoration> restorations, List<Message> live) {
+        if (!message.isOfDeletedFolder() || RestoreCommands.isPresent(live, message.folder().value, true)) {
+            return false;
+        }
+        Set<Long> restorePositions = new HashSet<>();
+        for (Restoration restoration : restorations) {
+            if (restoration.position() > message.removal().getPosition()) {
+                String folder = restoration.folder().value;
+                if (folder.equals(message.folder().value) || !folders.contains(folder)) {
+                    return false;
+                }
+                restorePositions.add(restoration.position());
+            }
+        }
+        return live.stream().filter(Message::isKept).allMatch(kept -> restorePositions.contains(kept.id().getPosition()));
     }
 
     private boolean matchesRequest(String folder, Removal removal) {
@@ -146,9 +200,9 @@ final class RestoreSelection {
                 && removal.getPosition() <= endPosition;
     }
 
-    /** Returns an id that emails share if Append sources link them, or if they have equal bytes and a Message-ID. */
-    private EmailId getFamilyId(EmailId id) {
-        return familyIdsByEmail.computeIfAbsent(history.getFirstId(id), this::findEqualEmail);
+    /** Returns an id that emails share if they have equal bytes and a Message-ID. */
+    private EmailId getContentId(EmailId id) {
+        return contentIdsByEmail.computeIfAbsent(id, this::findEqualEmail);
     }
 
     /** Reads the bytes only if another email has the same key. */

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.machine;
 
+import org.mailrewind.store.UidRedirect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -206,9 +207,13 @@ class RetentionTest extends ShardFixture {
         shard.write(Requests.move(select(TRASH, UidSet.of(1)), "Archive"));
         assertThat(shard.listMessages("Archive")).hasSize(1);
 
-        expireAfter(2);
+        expireAfter(UidRedirect.MIN_LIFETIME_MS - 2 * WINDOW_MS);
         shard.write(Requests.move(select(TRASH, UidSet.of(2)), "Archive"));
-        assertThat(shard.listMessages("Archive")).hasSize(1);
+        assertThat(shard.listMessages("Archive")).hasSize(2);
+
+        expireAfter(2);
+        shard.write(Requests.move(select(TRASH, UidSet.of(3)), "Archive"));
+        assertThat(shard.listMessages("Archive")).hasSize(2);
     }
 
     @Test

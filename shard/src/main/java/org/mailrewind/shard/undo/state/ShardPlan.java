@@ -304,7 +304,7 @@ public final class ShardPlan {
         return Objects.requireNonNull(repairsByUndo.get(undo));
     }
 
-    private static Repair toRepair(ResolvedRepair resolved) {
+    public static Repair toRepair(ResolvedRepair resolved) {
         var requested = resolved.getRepair();
         long untilPosition = resolved.hasUntilPosition() ? resolved.getUntilPosition() : Long.MAX_VALUE;
         PositionRange range = new PositionRange(resolved.getSincePosition(), untilPosition);

@@ -1,5 +1,11 @@
 package org.mailrewind.shard.undo.worker;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.mailrewind.store.FamilyFinder;
+import org.mailrewind.model.proto.Verb;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
@@ -30,11 +36,15 @@ final class LiveMailboxAdapter implements ReplaySource {
     /** Far more than an uploading client adds. It bounds the memory per email. */
     private static final int MAX_RECEIVED_FIELD_COUNT = 8;
 
+    /** Replay hashes each listed email. */
+    private static final int MAX_ANONYMOUS_EMAIL_COUNT = 1024;
+
     private final StoredMailbox mailbox;
     private final boolean usesSegments;
     private final IntConsumer workListener;
     private final Consumer<RecordOutline> recordListener;
     private @Nullable ReplayReader reader;
+    private @Nullable Int2ObjectMap<LongList> anonymousIdsBySize;
 
     /** From the first {@link #visitRecords}, which reads the new records. */
     private @Nullable ContentKeys contentKeys;
@@ -175,6 +185,40 @@ final class LiveMailboxAdapter implements ReplaySource {
     @Override
     public List<EmailId> listLiveEmails(long messageIdHash) {
         return mailbox.getEmails().listEmailIds(messageIdHash);
+    }
+
+    @Override
+    public List<EmailId> listAnonymousEmails(int bodySizeBytes) {
+        if (anonymousIdsBySize == null) {
+            Int2ObjectMap<LongList> idsBySize = new Int2ObjectOpenHashMap<>();
+            mailbox.getEmails().visitCreatedAfter(0, (id, email) -> {
+                workListener.accept(IMAGE_WORK_BYTES);
+                if (email.messageIdHash() == 0 && email.usage().messageCount() > 0) {
+                    idsBySize
+                            .computeIfAbsent(email.sizeBytes() - email.headerSizeBytes(), _ -> new LongArrayList(1))
+                            .add(id.value());
+                }
+            });
+            anonymousIdsBySize = idsBySize;
+        }
+        LongList ids = anonymousIdsBySize.getOrDefault(bodySizeBytes, LongList.of());
+        return ids.longStream()
+                .skip(Math.max(0, ids.size() - MAX_ANONYMOUS_EMAIL_COUNT))
+                .mapToObj(EmailId::new)
+                .toList();
+    }
+
+    @Override
+    public @Nullable EmailId findSourceId(EmailId id) {
+        workListener.accept(ROW_WORK_BYTES);
+        return new FamilyFinder(mailbox).findSourceId(id);
+    }
+
+    @Override
+    public boolean isDelivered(EmailId id) {
+        workListener.accept(ROW_WORK_BYTES);
+        Verb verb = new FamilyFinder(mailbox).findCreatingVerb(id);
+        return verb != null && verb.hasDeliver();
     }
 
     @Override
