@@ -243,11 +243,7 @@ class StaleSessionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "UID MOVE 1:2 Sent",
-                "UID COPY 1:2 Sent; UID STORE 1:2 +FLAGS \\Deleted; UID EXPUNGE 1:2"
-            })
+    @ValueSource(strings = {"UID MOVE 1:2 Sent", "UID COPY 1:2 Sent; UID STORE 1:2 +FLAGS \\Deleted; UID EXPUNGE 1:2"})
     void queuedRangeThatEndsWithARetiredUidIsForwarded(String commands) throws IOException {
         assertThat(runAndListMessages("CUTOVER; SELECT INBOX; " + commands)).isEqualTo("INBOX 3, Sent 1, Sent 2");
         assertThat(readFollowUps()).isEmpty();

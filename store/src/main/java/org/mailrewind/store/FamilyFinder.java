@@ -1,12 +1,9 @@
 package org.mailrewind.store;
 
-import java.util.Collections;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.model.rules.FamilyVerb;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +18,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.model.rules.FamilyVerb;
 
 /** Finds the live messages of families for one command. Unless a method says otherwise, its work is bounded, so it can miss a message. */
 public final class FamilyFinder {
@@ -83,9 +83,11 @@ public final class FamilyFinder {
 
     /** Follows at most {@link #MAX_SOURCE_COUNT} sources, and returns {@code id} and their emails. */
     private Set<EmailId> collectSourceIds(EmailId id) {
-        return sourceIdsByEmail.computeIfAbsent(id, _ -> Stream.iterate(id, Objects::nonNull, this::findSourceId)
-                .limit(1 + MAX_SOURCE_COUNT)
-                .collect(Collectors.toSet()));
+        return sourceIdsByEmail.computeIfAbsent(
+                id,
+                _ -> Stream.iterate(id, Objects::nonNull, this::findSourceId)
+                        .limit(1 + MAX_SOURCE_COUNT)
+                        .collect(Collectors.toSet()));
     }
 
     /** Returns an upper bound of the bytes that a search for the equals of the email hashes. */
@@ -93,7 +95,9 @@ public final class FamilyFinder {
         long otherCount = listCandidateIds(emailId).stream()
                 .filter(id -> !id.equals(emailId) && getBodySizeBytes(id) == getBodySizeBytes(emailId))
                 .count();
-        return otherCount == 0 ? 0 : (1 + otherCount) * mailbox.emails.get(emailId).sizeBytes();
+        return otherCount == 0
+                ? 0
+                : (1 + otherCount) * mailbox.emails.get(emailId).sizeBytes();
     }
 
     /** Like {@link #findFamilies(Collection)}, for stored emails that need not have a message. */
@@ -116,7 +120,9 @@ public final class FamilyFinder {
     }
 
     private Map<EmailId, List<StoredMessage>> findFamilies(
-            Collection<EmailId> ids, boolean followsSources, Function<EmailMessageSearch, List<StoredMessage>> runSearch) {
+            Collection<EmailId> ids,
+            boolean followsSources,
+            Function<EmailMessageSearch, List<StoredMessage>> runSearch) {
         Map<EmailId, Set<EmailId>> equalIdsByEmail = new HashMap<>();
         ids.forEach(id -> equalIdsByEmail.computeIfAbsent(id, _ -> listRelatedEmailIds(id, followsSources)));
         Set<EmailId> emailIds =

@@ -584,10 +584,12 @@ public final class MailboxWriter extends StoredMailbox {
         /** The families of one verb share a search, because it can take a scan. */
         private Map<EmailId, List<StoredMessage>> findForwardedFamilies(FamilyFinder finder) {
             if (forwardedFamilies == null) {
-                forwardedFamilies = finder.findFamilies(forwardedIds.stream()
-                        .map(messageId -> getStoredMessage(messageId.value()))
-                        .filter(message -> message.guard() == null)
-                        .toList(), getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5));
+                forwardedFamilies = finder.findFamilies(
+                        forwardedIds.stream()
+                                .map(messageId -> getStoredMessage(messageId.value()))
+                                .filter(message -> message.guard() == null)
+                                .toList(),
+                        getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5));
             }
             return forwardedFamilies;
         }

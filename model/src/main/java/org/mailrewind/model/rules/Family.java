@@ -1,11 +1,11 @@
 package org.mailrewind.model.rules;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Guard;

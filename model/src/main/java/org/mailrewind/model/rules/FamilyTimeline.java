@@ -1,13 +1,13 @@
 package org.mailrewind.model.rules;
 
-import org.mailrewind.model.MessageId;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Verb;
 

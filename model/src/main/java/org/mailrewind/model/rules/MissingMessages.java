@@ -1,9 +1,8 @@
 package org.mailrewind.model.rules;
 
-import java.util.Objects;
-import java.util.HashSet;
-import org.mailrewind.model.proto.FlagSet;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.rules.FamilyVerb.Operand;
 import org.mailrewind.model.rules.RuleContext.Event;
 

@@ -1,8 +1,8 @@
 package org.mailrewind.model.rules;
 
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;

@@ -29,7 +29,10 @@ final class EditionIndex {
         final Long2ObjectMap<LongList> deliveredIdsByReceived = new Long2ObjectOpenHashMap<>(0);
 
         boolean hasOnlyEmail(long emailId) {
-            return appendedIdsByReceived.isEmpty() && deliveredIdsByReceived.isEmpty() && unreadEmailIds.size() == 1 && unreadEmailIds.getLong(0) == emailId;
+            return appendedIdsByReceived.isEmpty()
+                    && deliveredIdsByReceived.isEmpty()
+                    && unreadEmailIds.size() == 1
+                    && unreadEmailIds.getLong(0) == emailId;
         }
 
         void takeEditions(long emailId, ReplaySource source, LongPredicate visitor) {
@@ -48,7 +51,8 @@ final class EditionIndex {
             }
         }
 
-        private static void takeMatches(Long2ObjectMap<LongList> emailIdsByReceived, long[] hashes, LongPredicate visitor) {
+        private static void takeMatches(
+                Long2ObjectMap<LongList> emailIdsByReceived, long[] hashes, LongPredicate visitor) {
             LongStream keys = hashes.length == 0
                     ? Arrays.stream(emailIdsByReceived.keySet().toLongArray())
                     : LongStream.concat(

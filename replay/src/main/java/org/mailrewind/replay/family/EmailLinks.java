@@ -190,7 +190,12 @@ final class EmailLinks {
 
     long estimateSizeBytes() {
         return ENTRY_SIZE_BYTES
-                        * ((long) appendedIds.size() + unreadFamilyIds.size() + indexedIds.size() + listedHashes.size() + firstIdsByHash.size() + sourceCheckedIds.size())
+                        * ((long) appendedIds.size()
+                                + unreadFamilyIds.size()
+                                + indexedIds.size()
+                                + listedHashes.size()
+                                + firstIdsByHash.size()
+                                + sourceCheckedIds.size())
                 + (long) Long.BYTES * unreadRemovedIds.size()
                 + OBJECT_ENTRY_SIZE_BYTES
                         * ((long) linksByEmail.size() + firstIdsByKey.size() + contentIdsByEmail.size());

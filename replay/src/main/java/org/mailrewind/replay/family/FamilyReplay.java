@@ -108,7 +108,8 @@ final class FamilyReplay {
     private void revokeImport(EmailId id, ReplayContext context) {
         if (live.listMessages().stream()
                 .map(Message::emailId)
-                .noneMatch(other -> !timeline.isRevoked(other) && context.getContentId(other) == context.getContentId(id))) {
+                .noneMatch(other ->
+                        !timeline.isRevoked(other) && context.getContentId(other) == context.getContentId(id))) {
             timeline.revokeEmail(id);
         }
     }

@@ -78,7 +78,8 @@ public final class Spans {
     /** Returns whether {@code position} is in the span of an undo whose results the present rules may not reproduce. */
     public boolean isInSpanOfOlderRules(long position) {
         for (int index = 0; index < spans.size(); index++) {
-            if (spans.get(index).rules() != RulesVersion.LATEST && spans.get(index).contains(position)) {
+            if (spans.get(index).rules() != RulesVersion.LATEST
+                    && spans.get(index).contains(position)) {
                 return true;
             }
         }

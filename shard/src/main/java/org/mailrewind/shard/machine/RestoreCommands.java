@@ -1,8 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.Message;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +7,10 @@ import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.Restore;
 import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.Verb;
@@ -92,7 +92,11 @@ public final class RestoreCommands {
         for (RestoredMessage message : selected.getMessagesList()) {
             EmailId id = new EmailId(message.getEmailId());
             List<StoredMessage> family = families.get(id);
-            if (family != null && !isPresent(listEqualMessages(mailbox, finder, id, family), destination, command.getSecondFolderEmailIdsList().contains(id.value()))) {
+            if (family != null
+                    && !isPresent(
+                            listEqualMessages(mailbox, finder, id, family),
+                            destination,
+                            command.getSecondFolderEmailIdsList().contains(id.value()))) {
                 sizeBytes += mailbox.getEmails().get(id).sizeBytes();
                 restore.addMessages(message.toBuilder().setEqualMessageId(findGuardedId(family)));
             }

@@ -1,7 +1,7 @@
 package org.mailrewind.shard.request;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,10 +76,12 @@ public final class ControlService {
             case CREATE_MAILBOXES -> createMailboxes(request);
             case PURGE -> purge(request);
             case RESTORE -> restore(request);
-            case LIST_DELETED_MAIL -> scan(view -> ControlResponse.newBuilder()
-                    .setDeletedMail(createRestoreQuery(view, request.getListDeletedMail().getSelection())
-                            .listDeletedMail(request.getListDeletedMail().getLimit()))
-                    .build());
+            case LIST_DELETED_MAIL ->
+                scan(view -> ControlResponse.newBuilder()
+                        .setDeletedMail(createRestoreQuery(
+                                        view, request.getListDeletedMail().getSelection())
+                                .listDeletedMail(request.getListDeletedMail().getLimit()))
+                        .build());
             case PREVIEW_PURGE ->
                 scan(view -> PurgeQuery.countPage(view, request.getPreviewPurge(), request.getPage()));
             case GET_RETENTION,
@@ -144,7 +146,9 @@ public final class ControlService {
     private CompletableFuture<ControlResponse> restore(ControlRequest request) {
         RestoreRequest restore = request.getRestore();
         // The token of a leader of release 0.4.0 has no id.
-        long firstEmailId = request.getPage().size() == Long.BYTES ? request.getPage().asReadOnlyByteBuffer().getLong() : 0;
+        long firstEmailId = request.getPage().size() == Long.BYTES
+                ? request.getPage().asReadOnlyByteBuffer().getLong()
+                : 0;
         return logOperationBoundary(request.getPage(), Command.newBuilder().setStartRestore(restore))
                 .thenCompose(_ -> scan(view -> createRestoreQuery(view, restore).selectPage(firstEmailId)))
                 .thenCompose(page -> logInSequence(page.commands())
@@ -152,7 +156,8 @@ public final class ControlService {
                                 restore.getOperationId(),
                                 page.commands().isEmpty()
                                         ? ByteString.EMPTY
-                                        : ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, page.firstEmailId())))));
+                                        : ByteString.copyFrom(
+                                                ByteBuffer.allocate(Long.BYTES).putLong(0, page.firstEmailId())))));
     }
 
     private static RestoreQuery createRestoreQuery(ShardView view, RestoreRequest request) {

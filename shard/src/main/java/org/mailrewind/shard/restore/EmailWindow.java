@@ -64,7 +64,8 @@ final class EmailWindow {
 
     /** Returns whether the email is in the window, or may have the bytes of one that is. */
     boolean isRelevant(long emailId) {
-        return contains(emailId) || (!messageIdHashes.isEmpty() && messageIdHashes.contains(findMessageIdHash(emailId)));
+        return contains(emailId)
+                || (!messageIdHashes.isEmpty() && messageIdHashes.contains(findMessageIdHash(emailId)));
     }
 
     private long findMessageIdHash(long emailId) {

@@ -65,7 +65,9 @@ final class FolderTimeline {
             for (FolderName folder : folders) {
                 if (folder.deletion != null && !recreatedNames.contains(name)) {
                     deletions.merge(
-                            name, folder.deletion, BinaryOperator.maxBy(Comparator.comparingLong(Removal::getPosition)));
+                            name,
+                            folder.deletion,
+                            BinaryOperator.maxBy(Comparator.comparingLong(Removal::getPosition)));
                 }
             }
         });
@@ -140,7 +142,8 @@ final class FolderTimeline {
         }
         Map<String, List<FolderName>> descendants =
                 deletedByValue.subMap(source + FolderNames.DELIMITER, source + (char) (FolderNames.DELIMITER + 1));
-        List<FolderName> moved = descendants.values().stream().flatMap(List::stream).toList();
+        List<FolderName> moved =
+                descendants.values().stream().flatMap(List::stream).toList();
         descendants.clear();
         for (FolderName descendant : moved) {
             if (recreatedNames.contains(descendant.value)) {

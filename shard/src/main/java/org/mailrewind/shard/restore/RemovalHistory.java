@@ -1,12 +1,26 @@
 package org.mailrewind.shard.restore;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.mailrewind.client.proto.Removal;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.ClientAddresses;
+import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.RestoredMessage;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.plan.ActiveRepairs;
 import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
@@ -14,32 +28,6 @@ import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.restore.FolderTimeline.FolderName;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.StageRanges;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.mailrewind.client.proto.Removal;
-import org.mailrewind.client.proto.Repair;
-import org.mailrewind.model.ClientAddresses;
-import org.mailrewind.model.EmailId;
-import org.mailrewind.model.Flags;
-import org.mailrewind.model.MemoryMeter;
-import org.mailrewind.model.Verbs;
-import org.mailrewind.model.proto.FlagSet;
-import org.mailrewind.model.proto.HistoryRecord;
-import org.mailrewind.model.proto.LayoutEvent;
-import org.mailrewind.model.proto.MessageImages;
-import org.mailrewind.model.proto.Verb;
-import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.StoredMailbox;
@@ -101,8 +89,8 @@ final class RemovalHistory {
         try (HistoryCursor history = mailbox.getHistory().openOutlines(horizonPosition)) {
             history.forEachRemaining(this::visitRecord);
         }
-        messages.removeIf(message ->
-                cutoverPositionsByMessage.get(message.messageId()) > message.removal().getPosition());
+        messages.removeIf(message -> cutoverPositionsByMessage.get(message.messageId())
+                > message.removal().getPosition());
     }
 
     private void addRepair(HistoryRecord entry, Address address) {
@@ -201,7 +189,8 @@ final class RemovalHistory {
                         flags,
                         removal,
                         arrivalsByMessage.getOrDefault(images.getMessageId(), images.getMessageId()),
-                        verb.hasDeleteFolder() && !Flags.hasAny(images.getBefore().getFlags(), Flags.DELETED)));
+                        verb.hasDeleteFolder()
+                                && !Flags.hasAny(images.getBefore().getFlags(), Flags.DELETED)));
             }
         }
         if (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial()) {

@@ -1,32 +1,29 @@
 package org.mailrewind.shard.restore;
 
-import java.util.Comparator;
-import java.util.stream.Collectors;
-import org.mailrewind.model.Message;
-import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.shard.restore.RemovalHistory.Restoration;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Removal;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryMeter;
-import org.mailrewind.shard.machine.Refusals;
+import org.mailrewind.model.Message;
 import org.mailrewind.shard.machine.RestoreCommands;
 import org.mailrewind.shard.restore.RemovalHistory.RemovedMessage;
+import org.mailrewind.shard.restore.RemovalHistory.Restoration;
 import org.mailrewind.store.FamilyFinder;
-import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
@@ -137,8 +134,8 @@ final class RestoreSelection {
                 mailbox, finder, last.emailId(), Objects.requireNonNull(families.get(last.emailId())));
         // A client can move a restored message to a disposal folder before the next selection, which would restore it
         // again.
-        boolean isRestored = restorations.stream()
-                .anyMatch(restoration -> restoration.operationId() == request.getOperationId());
+        boolean isRestored =
+                restorations.stream().anyMatch(restoration -> restoration.operationId() == request.getOperationId());
         Map<String, RemovedMessage> selectedByFolder = new HashMap<>(2);
         if (!isRestored && !RestoreCommands.isPresent(live, getDestination(last), false)) {
             selectedByFolder.put(getDestination(last), last);
@@ -147,7 +144,8 @@ final class RestoreSelection {
         if (request.getDestination().isEmpty()
                 && removals.size() > 1
                 && mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
-            Set<String> folders = removals.stream().map(message -> message.folder().value).collect(Collectors.toSet());
+            Set<String> folders =
+                    removals.stream().map(message -> message.folder().value).collect(Collectors.toSet());
             for (RemovedMessage message : candidates) {
                 if (!selectedByFolder.containsKey(message.folder().value)
                         && lacksSecondMessage(message, folders, restorations, live)) {
@@ -164,7 +162,9 @@ final class RestoreSelection {
                 }
             }
         }
-        if (selectedByFolder.isEmpty() && !isRestored && window.contains(last.emailId().value())) {
+        if (selectedByFolder.isEmpty()
+                && !isRestored
+                && window.contains(last.emailId().value())) {
             existingCount++;
         }
     }
@@ -189,7 +189,9 @@ final class RestoreSelection {
                 restorePositions.add(restoration.position());
             }
         }
-        return live.stream().filter(Message::isKept).allMatch(kept -> restorePositions.contains(kept.id().getPosition()));
+        return live.stream()
+                .filter(Message::isKept)
+                .allMatch(kept -> restorePositions.contains(kept.id().getPosition()));
     }
 
     private boolean matchesRequest(String folder, Removal removal) {

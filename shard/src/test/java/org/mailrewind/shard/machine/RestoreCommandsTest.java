@@ -43,7 +43,8 @@ class RestoreCommandsTest extends ShardFixture {
         assertThat(selectCommands()).isEmpty();
         RestoreRequest repetition = REQUEST.toBuilder().setOperationId(2).build();
         shard.apply(Command.newBuilder().setStartRestore(repetition));
-        assertThat(shard.<List<RestoreMessages>>read(view -> new RestoreQuery(view, repetition, 1000).selectPage(0).commands()))
+        assertThat(shard.<List<RestoreMessages>>read(view ->
+                        new RestoreQuery(view, repetition, 1000).selectPage(0).commands()))
                 .isEmpty();
 
         // A retried page, or a concurrent restore, logs a command that was selected before the first one applied.
@@ -68,7 +69,8 @@ class RestoreCommandsTest extends ShardFixture {
     }
 
     private List<RestoreMessages> selectCommands() {
-        return shard.read(view -> new RestoreQuery(view, REQUEST, 1000).selectPage(0).commands());
+        return shard.read(
+                view -> new RestoreQuery(view, REQUEST, 1000).selectPage(0).commands());
     }
 
     private Selection.Builder selectAll(String folder) {

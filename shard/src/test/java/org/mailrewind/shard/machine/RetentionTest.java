@@ -1,6 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import org.mailrewind.store.UidRedirect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.addFlags;
@@ -39,6 +38,7 @@ import org.mailrewind.store.HistoryPin;
 import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.UidRedirect;
 import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.cutover.PartBuilder;
 import org.mailrewind.store.kv.Family;

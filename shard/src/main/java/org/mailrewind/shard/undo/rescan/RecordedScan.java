@@ -146,7 +146,9 @@ final class RecordedScan {
 
     /** Like {@link #createScanAnswer}, but the fields that a rescore cannot write stay as they are stored. */
     ScanAnswer createRescoreAnswer(RspamdReply reply) throws UnknownInputException {
-        return createAnswer(reply, record.getRetainedFieldNamesList()).toBuilder().setIsRescored(true).build();
+        return createAnswer(reply, record.getRetainedFieldNamesList()).toBuilder()
+                .setIsRescored(true)
+                .build();
     }
 
     private ScanAnswer createAnswer(RspamdReply reply, List<ByteString> retainedNames) throws UnknownInputException {

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.shard.proto.ScanAnswer;
 import com.github.benmanes.caffeine.cache.Interner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -22,6 +21,7 @@ import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.shard.filter.RecordedFilters;
 import org.mailrewind.shard.filter.ReplayFilter;
 import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.sieve.FilterCache;
 import org.mailrewind.sieve.SieveScript;

@@ -2,7 +2,6 @@ package org.mailrewind.shard.undo.userfilter;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import org.mailrewind.shard.undo.state.DiscardChecks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +37,7 @@ import org.mailrewind.shard.filter.UserProgram;
 import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.DiscardChecks;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.shard.undo.state.ShardPlan;

@@ -1,12 +1,10 @@
 package org.mailrewind.shard.undo.worker;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.mailrewind.store.FamilyFinder;
-import org.mailrewind.model.proto.Verb;
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -18,9 +16,11 @@ import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.ReplaySource;
 import org.mailrewind.replay.SummarizedRecord;
+import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;

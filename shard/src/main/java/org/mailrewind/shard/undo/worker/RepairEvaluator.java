@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.model.FolderNames;
-import org.mailrewind.model.proto.Target;
-import org.mailrewind.model.NoChangeReason;
-import org.mailrewind.shard.undo.state.DiscardChecks;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -19,9 +15,12 @@ import org.mailrewind.mime.EmailSource;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.NoChangeReason;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.model.proto.Target;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.RepairFilter;
@@ -33,6 +32,7 @@ import org.mailrewind.shard.machine.DuplicateTests;
 import org.mailrewind.shard.machine.RepeatHeaders;
 import org.mailrewind.shard.proto.DuplicateTest;
 import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.DiscardChecks;
 import org.mailrewind.shard.undo.state.LeasedFilters;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ScannerFields;
@@ -99,7 +99,10 @@ final class RepairEvaluator implements AutoCloseable {
         Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
         // There is a residual only if neither script reads the mailbox. A detector may still save the read of a body.
         if (residual != null && !residual.script().readsBody()) {
-            return checkDiscard(runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY), delivery, filter.getProgram().script().readsBody());
+            return checkDiscard(
+                    runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY),
+                    delivery,
+                    filter.getProgram().script().readsBody());
         }
         Program detector = plan.trustsRecordedVerdict(mailbox.getShard(), undo, delivery)
                         && !hasLargeHeader(version, delivery)
@@ -206,16 +209,17 @@ final class RepairEvaluator implements AutoCloseable {
         DecodingVersion version = usesRecordedFilter
                 ? plan.getRescanDecodingVersion(mailbox.getShard(), rescanUndo, delivery)
                 : plan.getDecodingVersion(filterUndo);
-        BiFunction<UnaryOperator<ByteBuffer>, DuplicateTracker, Verdict> runScript = (editFields, duplicates) -> FilterEvaluator.evaluateEdited(
-                script.withVersion(version),
-                delivery.parseEnvelope(),
-                delivery.getSizeBytes(),
-                getOwnHeader(delivery, header),
-                editFields,
-                live.getReader().openEmail(emailId, header),
-                folderExists,
-                duplicates,
-                () -> rejectLargeHeader(delivery));
+        BiFunction<UnaryOperator<ByteBuffer>, DuplicateTracker, Verdict> runScript =
+                (editFields, duplicates) -> FilterEvaluator.evaluateEdited(
+                        script.withVersion(version),
+                        delivery.parseEnvelope(),
+                        delivery.getSizeBytes(),
+                        getOwnHeader(delivery, header),
+                        editFields,
+                        live.getReader().openEmail(emailId, header),
+                        folderExists,
+                        duplicates,
+                        () -> rejectLargeHeader(delivery));
 
         DuplicateTests duplicates = repairedIds.startDelivery(mailbox, delivery);
         Verdict verdict = runScript.apply(
@@ -223,7 +227,10 @@ final class RepairEvaluator implements AutoCloseable {
         // The rescore has scanned only what the filters of its time would discard.
         if (verdict.getTargetsCount() == 0
                 && plan.isRescored(rescanUndo, answer)
-                && runScript.apply(UnaryOperator.identity(), repairedIds.startDelivery(mailbox, delivery)).getTargetsCount() > 0) {
+                && runScript
+                                .apply(UnaryOperator.identity(), repairedIds.startDelivery(mailbox, delivery))
+                                .getTargetsCount()
+                        > 0) {
             verdict = JUNK_VERDICT;
         }
         return adoptVerdict(

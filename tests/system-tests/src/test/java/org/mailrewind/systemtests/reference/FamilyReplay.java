@@ -1,12 +1,12 @@
 package org.mailrewind.systemtests.reference;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one family's whole history. It has the rules that compare the two timelines: 7, 10 and 11. */
@@ -102,7 +102,9 @@ final class FamilyReplay {
                 boolean isOutsideHome = step.isCancelled()
                         && !folder.equals(timeline.guard.getHome())
                         && timeline.isEnabled(Rule.IMAGE_OUTSIDE_HOME);
-                if (wasRemoved || isOutsideHome || (keptFolders.size() > 1 && timeline.isEnabled(Rule.SEVERAL_MESSAGES))) {
+                if (wasRemoved
+                        || isOutsideHome
+                        || (keptFolders.size() > 1 && timeline.isEnabled(Rule.SEVERAL_MESSAGES))) {
                     timeline.savedImages.put(key, timeline.messages.get(key));
                 }
                 if (wasRemoved) {
@@ -116,15 +118,23 @@ final class FamilyReplay {
     private void reinstateReliedMessage(Entry entry, PlanStep step, Family after, boolean hadKeptMessage) {
         boolean includesKept = hadKeptMessage && timeline.isEnabled(Rule.RELIANCE_ON_KEPT_MESSAGE);
         if (timeline.guard == null && !timeline.getState().hasKeptMessage()) {
-            reinstateLiveMessage(entry, step, after, key ->
-                    !timeline.messages.containsKey(key) || (includesKept && live.isKept(key) && after.isKept(key)));
+            reinstateLiveMessage(
+                    entry,
+                    step,
+                    after,
+                    key -> !timeline.messages.containsKey(key)
+                            || (includesKept && live.isKept(key) && after.isKept(key)));
         }
         for (Entry.Named named : timeline.listNamedMessages(entry)) {
             if (!timeline.messages.isEmpty()
                     && !timeline.hasBytes(named.emailId())
                     && timeline.isEnabled(Rule.RELIANCE_ON_EQUAL_BYTES)) {
-                reinstateLiveMessage(entry, step, after, key ->
-                        timeline.emails.haveEqualBytes(after.messages().get(key).emailId(), named.emailId()));
+                reinstateLiveMessage(
+                        entry,
+                        step,
+                        after,
+                        key -> timeline.emails.haveEqualBytes(
+                                after.messages().get(key).emailId(), named.emailId()));
             }
         }
     }

@@ -1,10 +1,10 @@
 package org.mailrewind.systemtests.reference;
 
-import java.util.HashSet;
 import static org.mailrewind.systemtests.reference.Placement.DELETED;
 import static org.mailrewind.systemtests.reference.Placement.SEEN;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -174,7 +174,8 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
                 return;
             }
             timeline.getState().getKeptFolders().forEach((key, folder) -> {
-                if (!folder.equals(live.getKeptFolders().get(key)) && timeline.isEnabled(Rule.OTHER_BYTES_SAVE_IMAGES)) {
+                if (!folder.equals(live.getKeptFolders().get(key))
+                        && timeline.isEnabled(Rule.OTHER_BYTES_SAVE_IMAGES)) {
                     timeline.savedImages.put(key, messages.get(key));
                 }
             });
@@ -192,9 +193,11 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
             }
         } else if (timeline.isEnabled(Rule.REINSTATEMENT)) {
             String folder = hasBytes ? step.getFolderOrDefault(item.observedFolder(), JUNK) : JUNK;
-            Set<String> flags = new TreeSet<>(live.messages().get(item.key()).withoutFlag(DELETED).flags());
+            Set<String> flags = new TreeSet<>(
+                    live.messages().get(item.key()).withoutFlag(DELETED).flags());
             flags.removeIf(flag -> !timeline.isEnabled(Rule.REINSTATEMENT_KEEPS_FLAGS)
-                    || streamEqualMessages(item.emailId()).noneMatch(key -> messages.get(key).hasFlag(flag)));
+                    || streamEqualMessages(item.emailId())
+                            .noneMatch(key -> messages.get(key).hasFlag(flag)));
             timeline.putMessage(item.key(), new Placement(item.emailId(), folder, flags), FamilyTimeline.KEPT_SEEN);
         }
         Placement supplied = messages.get(item.key());
