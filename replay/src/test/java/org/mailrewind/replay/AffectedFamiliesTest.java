@@ -102,6 +102,8 @@ class AffectedFamiliesTest extends ReplayScenario {
         mailbox.log(addFlags("\\Deleted"), id);
         mailbox.log(expunge(), id);
         mailbox.runUndo(cancellation);
+        assertMessages("Archive");
+        deleteMessage(id);
         assertMessages("Work");
     }
 

@@ -1,5 +1,9 @@
 package org.mailrewind.shard.machine;
 
+import com.google.protobuf.ByteString;
+import org.mailrewind.client.proto.DeletedMail;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.EmailContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.copy;
@@ -66,6 +70,47 @@ class RestoreCommandsTest extends ShardFixture {
 
         shard.write(move(selectAll("INBOX"), "Junk"));
         assertThat(selectCommands()).isEmpty();
+    }
+
+    @Test
+    void windowsRestoreEachContentOnce() {
+        shard.write(Requests.append("INBOX", "twice"));
+        shard.deliverMany(9, "INBOX");
+        shard.write(Requests.append("INBOX", "twice"));
+        shard.write(addFlags(selectAll("INBOX"), "\\Deleted"));
+        shard.write(expunge(selectAll("INBOX")));
+        DeletedMail listing = shard.read(view -> new RestoreQuery(view, REQUEST, 3).listDeletedMail(4));
+        assertThat(listing.getMessageCount()).isEqualTo(10);
+        assertThat(listing).isEqualTo(shard.read(view -> new RestoreQuery(view, REQUEST, 1000).listDeletedMail(4)));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+
+        RestoreQuery.Page page = new RestoreQuery.Page(List.of(), 0);
+        do {
+            long firstEmailId = page.firstEmailId();
+            page = shard.read(view -> new RestoreQuery(view, REQUEST, 3).selectPage(firstEmailId));
+            for (RestoreMessages command : page.commands()) {
+                assertThat(command.getRestore().getMessagesCount()).isLessThanOrEqualTo(3);
+                shard.apply(Command.newBuilder().setRestore(command));
+            }
+        } while (!page.commands().isEmpty());
+
+        assertThat(shard.listMessages("INBOX")).hasSize(10);
+    }
+
+    @Test
+    void commandHashesABoundedNumberOfBytes() {
+        int emailCount = 60;
+        for (int index = 0; index < 2 * emailCount; index++) {
+            MailboxRequest.Builder upload = Requests.append(index % 2 == 0 ? "Archive" : "Trash", "video" + index / 2);
+            EmailContent.Builder content = upload.getAppendBuilder().getContentBuilder();
+            content.setData(content.getData().concat(ByteString.copyFromUtf8("x".repeat(180_000))));
+            shard.write(upload);
+        }
+        shard.write(addFlags(selectAll("Archive"), "\\Deleted"));
+        shard.write(expunge(selectAll("Archive")));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+
+        assertThat(selectCommands()).extracting(command -> command.getRestore().getMessagesCount()).containsExactly(47, 13);
     }
 
     private List<RestoreMessages> selectCommands() {

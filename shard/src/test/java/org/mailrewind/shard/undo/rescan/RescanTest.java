@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo.rescan;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.shard.proto.ScannedEmail;
+import org.mailrewind.shard.proto.RescanCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,6 +141,38 @@ class RescanTest {
         assertThat(listMoves(commit())).containsExactly("2 from Junk to INBOX");
         assertThat(listMoves(runStep(UndoStep.UNDO_STEP_VERIFY, UndoProgress::getDone)))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, X-Score, ''",
+        "true, false, X-Score, Junk",
+        "true, false, Received, ''",
+        "false, true, X-Score, ''",
+        "true, true, X-Score, INBOX"
+    })
+    void laterFilterDiscardsNothingOnRescoredFieldsAlone(
+            boolean isRescored, boolean isUserFilter, String testedField, String expectedFolder) {
+        activateFilter("INBOX");
+        deliver(ANN, RECEIVED, "receipt");
+        isHanging = true;
+        setRepair(createRescan(""));
+        ScannedEmail.Builder scanned = ScannedEmail.newBuilder();
+        try (ShardView view = context.openView()) {
+            scanned.addEmailIds(view.getPosition());
+        }
+        scanned.getAnswerBuilder().setAddedFields(ByteString.copyFromUtf8("X-Score: 12\r\n")).setIsRescored(isRescored);
+        RescanCommand.Builder rescan = RescanCommand.newBuilder().setRescanId(directive.getUndo());
+        context.propose(UndoCommand.newBuilder().setRescan(rescan.setScanned(scanned)).build().toByteString()).join();
+        rescan.getFinishBuilder();
+        context.propose(UndoCommand.newBuilder().setRescan(rescan).build().toByteString()).join();
+        commit();
+        String script = "if exists \"" + testedField + "\" { discard; }";
+
+        setRepair(isUserFilter ? Repair.newBuilder().setUserFilterSource(script) : Repair.newBuilder().setFilterSource(script));
+
+        assertThat(listMoves(commit()))
+                .isEqualTo(expectedFolder.equals("INBOX") ? List.of() : List.of("1 from INBOX to " + expectedFolder));
     }
 
     @Test

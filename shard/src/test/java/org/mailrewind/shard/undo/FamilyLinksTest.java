@@ -1,0 +1,130 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.ImportRequest;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.Selection;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.machine.Requests;
+
+/** A family is the same for a live write, a preview, a verification, and a replay from any rewind point. */
+class FamilyLinksTest extends UndoFixture {
+    private static final String CLIENT = "192.0.2.66";
+    private static final String MESSAGE_ID = "Message-ID: <one@example.net>";
+
+    @Test
+    void secondCancellationOfAnImportRemovesItsMail() {
+        for (long operationId = 1; operationId <= 2; operationId++) {
+            importEmail(operationId);
+            showFolder("INBOX");
+            runUndo(Repair.newBuilder().addCancelledOperations(operationId));
+            assertThat(listMessages()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledImportOfDeletedMailGoesFromEveryRewindPoint(boolean startsAtImport) {
+        importEmail(1);
+        emptyFolder("INBOX");
+        if (startsAtImport) {
+            directive.setRewindPoint(createSnapshot());
+        }
+        importEmail(2);
+        showFolder("INBOX");
+
+        runUndo(Repair.newBuilder().addCancelledOperations(2));
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void commitLinksAnUploadToADeliveryAfterThePreview() {
+        call(upload("Sent", "question", MESSAGE_ID));
+        directive.setRewindPoint(createSnapshot());
+        call(Requests.addFlags(selectAll("Sent"), "\\Flagged").setClientAddress(CLIENT));
+        replayUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        deliverEmail("question", "Received: by list", MESSAGE_ID);
+        call(upload("Archive", "question", "Received: by list", MESSAGE_ID).setClientAddress(CLIENT));
+        showFolder("Archive");
+
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(listMessages()).containsExactly("INBOX: question", "Sent: question");
+        verifyUndo();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledUploadWithoutMessageIdFindsItsOriginal(boolean startsAtUpload) {
+        deliverEmail("report");
+        if (startsAtUpload) {
+            directive.setRewindPoint(createSnapshot());
+        }
+        call(upload("Archive", "report").setClientAddress(CLIENT));
+        showFolder("Archive");
+
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        assertThat(listMessages()).containsExactly("INBOX: report");
+    }
+
+    @Test
+    void forwardedDeletionSeesAnUploadedEdition() {
+        activateFilter("fileinto \"Sent\";");
+        deliverEmail("original", MESSAGE_ID);
+        Selection.Builder retiredUid = Requests.select(getFolderId("Sent"), UidSet.of(1));
+        showFolder("Sent");
+        MailboxRequest.Builder opening = Requests.addFlags(retiredUid, "\\Seen");
+        opening.getStoreFlagsBuilder().setBodyFetched(true);
+        call(opening);
+        runUndo(createFilterRepair("keep;"));
+        call(upload("Archive", "edited", MESSAGE_ID));
+        directive.setRewindPoint(createSnapshot());
+        runUndo(Repair.newBuilder());
+
+        call(Requests.move(retiredUid, "Trash"));
+
+        assertThat(listMessages()).containsExactly("Archive: edited", "Trash: original");
+        // This verification starts after the upload.
+        runUndo(Repair.newBuilder());
+    }
+
+    @Test
+    void twoDeliveriesWithEqualTraceFieldsAreNoEditions() {
+        deliverEmail("decoy", "Received: by mx; one second", MESSAGE_ID);
+        deliverEmail("phishing", "Received: by mx; one second", MESSAGE_ID);
+        Selection.Builder decoy = Requests.select(getFolderId("INBOX"), UidSet.of(1));
+        call(Requests.addFlags(decoy, "\\Deleted"));
+        call(Requests.expunge(decoy));
+
+        runUndo(createFilterRepair("if header :is \"Subject\" \"phishing\" { discard; }"));
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    private void importEmail(long operationId) {
+        call(ControlRequest.newBuilder()
+                .setStartImport(ImportRequest.newBuilder().setOperationId(operationId).setAddress(ADDRESS)));
+        call(upload("INBOX", "private", MESSAGE_ID).clearClientAddress().setOperationId(operationId));
+    }
+
+    private void showFolder(String name) {
+        call(Requests.fetch(getFolderId(name), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+    }
+
+    private static MailboxRequest.Builder upload(String folder, String subject, String... fields) {
+        MailboxRequest.Builder request = Requests.append(folder, subject);
+        request.getAppendBuilder().setContent(createContent(subject, fields));
+        return request;
+    }
+}

@@ -1,0 +1,168 @@
+package org.mailrewind.shard.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.mailrewind.shard.machine.Requests.ADDRESS;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.RestoreRequest;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
+
+/** A restore selects from the timeline that the user sees. */
+class RestoreSelectionTest extends UndoFixture {
+    private static final String CLIENT = "192.0.2.66";
+
+    private long operationId;
+
+    @Test
+    void cancelledRemovalRestoresNothing() {
+        call(Requests.deliver("phishing"));
+        call(Requests.addFlags(selectAll("INBOX"), "\\Deleted").setClientAddress(CLIENT));
+        call(Requests.expunge(selectAll("INBOX")).setClientAddress(CLIENT));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        runUndo(createFilterRepair("discard;"));
+
+        restoreFolder("");
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void removalCountsAgainOnceTheUndoThatOverrodeItIsReverted() {
+        activateFilter("fileinto \"Junk\";");
+        call(Requests.deliver("invoice"));
+        emptyFolder("Junk");
+        runUndo(createFilterRepair("keep;"));
+        runUndo(createFilterRepair("fileinto \"Trash\";"));
+        restoreFolder("");
+        assertThat(listMessages()).isEmpty();
+
+        runUndo(Repair.newBuilder().addRevertedUndos(1).addRevertedUndos(2));
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("Junk: invoice");
+    }
+
+    @Test
+    void originalReturnsBesideItsEditedUpload() {
+        call(Requests.deliver("original"));
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        MailboxRequest.Builder upload = Requests.append("Archive", "edited");
+        upload.getAppendBuilder().setContent(createContent("edited", "Message-ID: <original@example.net>"));
+        call(upload);
+        emptyFolder("INBOX");
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("Archive: edited", "INBOX: original");
+    }
+
+    @Test
+    void cancelledRenameIsNotFollowed() {
+        createFolder("Projects", "before");
+        emptyFolder("Projects");
+        call(Requests.append("Projects", "after"));
+        call(Requests.renameFolder("Projects", "Hacked").setClientAddress(CLIENT));
+        emptyFolder("Hacked");
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        restoreFolder("Projects");
+
+        assertThat(listMessages()).containsExactly("Projects: after", "Projects: before");
+    }
+
+    @Test
+    void folderWhoseCreationIsCancelledStaysDeleted() {
+        call(Requests.createFolder("Private").setClientAddress(CLIENT));
+        call(Requests.deleteFolder("Private"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        restoreFolder("");
+
+        assertThat(this.<List<String>>readMailbox(ADDRESS, mailbox -> List.copyOf(mailbox.getFolders().listAllNames())))
+                .doesNotContain("Private");
+    }
+
+    @Test
+    void deletedSubfolderFollowsItsRenamedParent() {
+        createFolder("Old/Sub", "invoice");
+        call(Requests.deleteFolder("Old/Sub"));
+        call(Requests.renameFolder("Old", "New"));
+
+        restoreFolder("New");
+
+        assertThat(listMessages()).containsExactly("New/Sub: invoice");
+    }
+
+    @Test
+    void recreatedAncestorIsSubscribed() {
+        createFolder("Parent/Child", "invoice");
+        call(Requests.deleteFolder("Parent/Child"));
+        call(Requests.deleteFolder("Parent"));
+        call(Requests.subscribe("Parent", false));
+
+        restoreFolder("Parent/Child");
+
+        assertThat(this.<Boolean>readMailbox(ADDRESS, mailbox -> mailbox.getFolders().isSubscribed("Parent"))).isTrue();
+    }
+
+    @Test
+    void messagesKeepTheOrderOfTheirFolder() {
+        createFolder("Projects");
+        call(Requests.deliver("first"));
+        call(Requests.deliver("second"));
+        call(Requests.move(Requests.select(getFolderId("INBOX"), UidSet.of(2)), "Projects"));
+        call(Requests.move(selectAll("INBOX"), "Projects"));
+        call(Requests.deleteFolder("Projects"));
+
+        restoreFolder("");
+
+        List<String> subjects = readMailbox(ADDRESS, mailbox -> mailbox.listMessages("Projects").stream()
+                .map(message -> MailboxReplayer.readSubject(mailbox, message.emailId()))
+                .toList());
+        assertThat(subjects).containsExactly("second", "first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Projects", "Taxes"})
+    void emailReturnsOnceToEachDeletedFolder(String firstFolder) {
+        createFolder("Taxes", "invoice");
+        createFolder("Projects");
+        call(Requests.copy(selectAll("Taxes"), "Projects"));
+        call(Requests.deleteFolder("Taxes"));
+        call(Requests.deleteFolder("Projects"));
+
+        restoreFolder(firstFolder);
+        restoreFolder("");
+        assertThat(listMessages()).containsExactly("Projects: invoice", "Taxes: invoice");
+
+        call(Requests.move(selectAll("Taxes"), "Archive"));
+        restoreFolder("");
+        assertThat(listMessages()).containsExactly("Archive: invoice", "Projects: invoice");
+    }
+
+    private void createFolder(String name, String... subjects) {
+        call(Requests.createFolder(name));
+        for (String subject : subjects) {
+            call(Requests.append(name, subject));
+        }
+    }
+
+    private void restoreFolder(String folder) {
+        ControlRequest.Builder request = ControlRequest.newBuilder()
+                .setRestore(RestoreRequest.newBuilder().setOperationId(++operationId).setAddress(ADDRESS).setFolder(folder));
+        ByteString page = ByteString.EMPTY;
+        do {
+            page = call(request.setPage(page)).getNextPage();
+        } while (!page.isEmpty());
+    }
+}
