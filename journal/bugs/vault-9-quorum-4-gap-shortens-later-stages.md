@@ -19,3 +19,6 @@ verification would replay the earlier stage's mailboxes with the longer range.
 A gap that a shard logged below level 5 still ends the ranges of the whole scope.
 
 **Tests.** `StageRangesTest`, `StagedCommitsTest`, `UndoTaskTest`; `history/restore_cuts_range_of_staged_undo.py` and `recovery_shortens_later_stage.py`.
+
+**A fault of the first fix.** The commit added its stages to the repair, so `ReplayCache` no longer matched it, and every commit repeated the
+preview's replays. It showed because a test of cached replays passed without its own fix.

@@ -16,7 +16,8 @@ class DamagedDiscardTest extends ShardFixture {
     void repairDiscardsOnlyOnVerifiedBytes(String damagedPart, boolean isUserFilter, int expectedChangeCount) {
         Command.Builder delivery = TestShard.prepare(Requests.deliver("contract"), "INBOX");
         byte[] bytes = Requests.createEmail("contract").getData().toByteArray();
-        int headerSizeBytes = Requests.createEmail("contract").getData().toStringUtf8().indexOf("About");
+        int headerSizeBytes =
+                Requests.createEmail("contract").getData().toStringUtf8().indexOf("About");
         byte[] bodyRow = PackedBody.pack(bytes, headerSizeBytes, true).bodyRow().toByteArray();
         EmailSummary.Builder summary = delivery.getMailboxBuilder().getEmailBuilder();
         switch (damagedPart) {
@@ -40,6 +41,7 @@ class DamagedDiscardTest extends ShardFixture {
         }
 
         assertThat(shard.listMessages("INBOX")).hasSize(1);
-        assertThat(new ManualCommit(shard, repair, 10).computeDiff().getChangesCount()).isEqualTo(expectedChangeCount);
+        assertThat(new ManualCommit(shard, repair, 10).computeDiff().getChangesCount())
+                .isEqualTo(expectedChangeCount);
     }
 }

@@ -1,9 +1,5 @@
 package org.mailrewind.shard.machine;
 
-import com.google.protobuf.ByteString;
-import org.mailrewind.client.proto.DeletedMail;
-import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.client.proto.EmailContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.addFlags;
 import static org.mailrewind.shard.machine.Requests.copy;
@@ -11,10 +7,14 @@ import static org.mailrewind.shard.machine.Requests.expunge;
 import static org.mailrewind.shard.machine.Requests.move;
 import static org.mailrewind.shard.machine.Requests.select;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.DeletedMail;
+import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.shard.proto.Command;
@@ -110,7 +110,9 @@ class RestoreCommandsTest extends ShardFixture {
         shard.write(expunge(selectAll("Archive")));
         shard.apply(Command.newBuilder().setStartRestore(REQUEST));
 
-        assertThat(selectCommands()).extracting(command -> command.getRestore().getMessagesCount()).containsExactly(47, 13);
+        assertThat(selectCommands())
+                .extracting(command -> command.getRestore().getMessagesCount())
+                .containsExactly(47, 13);
     }
 
     private List<RestoreMessages> selectCommands() {

@@ -78,6 +78,25 @@ class FamilyLinksTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: report");
     }
 
+    /** The guard covers the edited copy, so it returns nothing while that is kept. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceLinksAnUploadFromEveryRewindPoint(boolean startsAfterUpload) {
+        deliverEmail("original", MESSAGE_ID);
+        showFolder("INBOX");
+        call(upload("Archive", "edited", MESSAGE_ID));
+        if (startsAfterUpload) {
+            directive.setRewindPoint(createSnapshot());
+        }
+        call(Requests.move(selectAll("INBOX"), "Trash").setClientAddress(CLIENT));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        call(Requests.move(Requests.select(getFolderId("Trash"), UidSet.of(1)), "Sent"));
+        emptyFolder("Sent");
+
+        assertThat(listMessages()).containsExactly("Archive: edited");
+    }
+
     @Test
     void forwardedDeletionSeesAnUploadedEdition() {
         activateFilter("fileinto \"Sent\";");
@@ -89,13 +108,10 @@ class FamilyLinksTest extends UndoFixture {
         call(opening);
         runUndo(createFilterRepair("keep;"));
         call(upload("Archive", "edited", MESSAGE_ID));
-        directive.setRewindPoint(createSnapshot());
-        runUndo(Repair.newBuilder());
 
         call(Requests.move(retiredUid, "Trash"));
 
         assertThat(listMessages()).containsExactly("Archive: edited", "Trash: original");
-        // This verification starts after the upload.
         runUndo(Repair.newBuilder());
     }
 
@@ -114,7 +130,8 @@ class FamilyLinksTest extends UndoFixture {
 
     private void importEmail(long operationId) {
         call(ControlRequest.newBuilder()
-                .setStartImport(ImportRequest.newBuilder().setOperationId(operationId).setAddress(ADDRESS)));
+                .setStartImport(
+                        ImportRequest.newBuilder().setOperationId(operationId).setAddress(ADDRESS)));
         call(upload("INBOX", "private", MESSAGE_ID).clearClientAddress().setOperationId(operationId));
     }
 

@@ -88,7 +88,8 @@ class RestoreSelectionTest extends UndoFixture {
 
         restoreFolder("");
 
-        assertThat(this.<List<String>>readMailbox(ADDRESS, mailbox -> List.copyOf(mailbox.getFolders().listAllNames())))
+        assertThat(this.<List<String>>readMailbox(
+                        ADDRESS, mailbox -> List.copyOf(mailbox.getFolders().listAllNames())))
                 .doesNotContain("Private");
     }
 
@@ -112,7 +113,9 @@ class RestoreSelectionTest extends UndoFixture {
 
         restoreFolder("Parent/Child");
 
-        assertThat(this.<Boolean>readMailbox(ADDRESS, mailbox -> mailbox.getFolders().isSubscribed("Parent"))).isTrue();
+        assertThat(this.<Boolean>readMailbox(
+                        ADDRESS, mailbox -> mailbox.getFolders().isSubscribed("Parent")))
+                .isTrue();
     }
 
     @Test
@@ -126,9 +129,11 @@ class RestoreSelectionTest extends UndoFixture {
 
         restoreFolder("");
 
-        List<String> subjects = readMailbox(ADDRESS, mailbox -> mailbox.listMessages("Projects").stream()
-                .map(message -> MailboxReplayer.readSubject(mailbox, message.emailId()))
-                .toList());
+        List<String> subjects = readMailbox(
+                ADDRESS,
+                mailbox -> mailbox.listMessages("Projects").stream()
+                        .map(message -> MailboxReplayer.readSubject(mailbox, message.emailId()))
+                        .toList());
         assertThat(subjects).containsExactly("second", "first");
     }
 
@@ -159,7 +164,10 @@ class RestoreSelectionTest extends UndoFixture {
 
     private void restoreFolder(String folder) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
-                .setRestore(RestoreRequest.newBuilder().setOperationId(++operationId).setAddress(ADDRESS).setFolder(folder));
+                .setRestore(RestoreRequest.newBuilder()
+                        .setOperationId(++operationId)
+                        .setAddress(ADDRESS)
+                        .setFolder(folder));
         ByteString page = ByteString.EMPTY;
         do {
             page = call(request.setPage(page)).getNextPage();

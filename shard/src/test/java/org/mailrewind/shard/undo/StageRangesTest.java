@@ -1,5 +1,8 @@
 package org.mailrewind.shard.undo;
 
+import org.mailrewind.shard.undo.worker.ReplayCache;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.UndoRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
@@ -60,6 +63,22 @@ class StageRangesTest extends UndoFixture {
         directive.clearStageStarts().clearCommitStartedMs();
         runUndo(Repair.newBuilder().addRevertedUndos(1));
         assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void commitWithoutAGapKeepsTheCachedReplaysOfThePreview() {
+        ReplayCache cache = new ReplayCache(readState().getRepair());
+        directive.clearExtent().clearStageStarts().setStep(UndoStep.UNDO_STEP_COMMIT);
+
+        call(ControlRequest.newBuilder()
+                .setDirectUndo(directive.setSequence(directive.getSequence() + 1).setPaused(true)));
+
+        assertThat(readState().getStep()).isEqualTo(UndoStep.UNDO_STEP_COMMIT);
+        assertThat(cache.isUsableIn(readState())).isTrue();
+    }
+
+    private UndoState readState() {
+        return readMailbox(ADDRESS, mailbox -> UndoRows.findState(mailbox.getShard(), directive.getUndo()));
     }
 
     private UndoProgress commitRestAfterRecovery() {

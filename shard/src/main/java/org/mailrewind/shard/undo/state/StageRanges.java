@@ -78,6 +78,11 @@ public final class StageRanges {
         return position == Long.MAX_VALUE ? repair : endRanges(repair, position);
     }
 
+    /** Returns {@code repair} without its stages if no gap has ended one, because its replay then equals the preview's. */
+    public static ResolvedRepair removeUnshortenedStages(ResolvedRepair repair) {
+        return isShortened(repair) ? repair : repair.toBuilder().clearStageRanges().build();
+    }
+
     static boolean isShortened(ResolvedRepair repair) {
         return repair.getStageRangesList().stream().anyMatch(StageRange::hasEndPosition);
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.undo.worker;
 
+import org.mailrewind.shard.undo.state.StageRanges;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,13 @@ public final class ReplayCache {
     private volatile boolean closed;
 
     public ReplayCache(ResolvedRepair repair) {
-        this.repair = repair;
+        this.repair = StageRanges.removeUnshortenedStages(repair);
     }
 
     /** Returns whether the cache is open, and a step is running on its repair or that repair's commit can follow. */
     public boolean isUsableIn(UndoState state) {
         return !closed
-                && repair.equals(state.getRepair())
+                && repair.equals(StageRanges.removeUnshortenedStages(state.getRepair()))
                 && (!state.getDone() || state.getStep() == UndoStep.UNDO_STEP_REPLAY);
     }
 

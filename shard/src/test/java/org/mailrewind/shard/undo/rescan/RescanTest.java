@@ -1,9 +1,5 @@
 package org.mailrewind.shard.undo.rescan;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.mailrewind.shard.proto.ScannedEmail;
-import org.mailrewind.shard.proto.RescanCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.EmailContent;
@@ -47,6 +45,8 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.RescanCommand;
+import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoCommand;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.UndoService;
@@ -161,15 +161,25 @@ class RescanTest {
         try (ShardView view = context.openView()) {
             scanned.addEmailIds(view.getPosition());
         }
-        scanned.getAnswerBuilder().setAddedFields(ByteString.copyFromUtf8("X-Score: 12\r\n")).setIsRescored(isRescored);
+        scanned.getAnswerBuilder()
+                .setAddedFields(ByteString.copyFromUtf8("X-Score: 12\r\n"))
+                .setIsRescored(isRescored);
         RescanCommand.Builder rescan = RescanCommand.newBuilder().setRescanId(directive.getUndo());
-        context.propose(UndoCommand.newBuilder().setRescan(rescan.setScanned(scanned)).build().toByteString()).join();
+        context.propose(UndoCommand.newBuilder()
+                        .setRescan(rescan.setScanned(scanned))
+                        .build()
+                        .toByteString())
+                .join();
         rescan.getFinishBuilder();
-        context.propose(UndoCommand.newBuilder().setRescan(rescan).build().toByteString()).join();
+        context.propose(UndoCommand.newBuilder().setRescan(rescan).build().toByteString())
+                .join();
         commit();
         String script = "if exists \"" + testedField + "\" { discard; }";
 
-        setRepair(isUserFilter ? Repair.newBuilder().setUserFilterSource(script) : Repair.newBuilder().setFilterSource(script));
+        setRepair(
+                isUserFilter
+                        ? Repair.newBuilder().setUserFilterSource(script)
+                        : Repair.newBuilder().setFilterSource(script));
 
         assertThat(listMoves(commit()))
                 .isEqualTo(expectedFolder.equals("INBOX") ? List.of() : List.of("1 from INBOX to " + expectedFolder));
