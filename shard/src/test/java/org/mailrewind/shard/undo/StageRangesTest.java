@@ -1,8 +1,5 @@
 package org.mailrewind.shard.undo;
 
-import org.mailrewind.shard.undo.worker.ReplayCache;
-import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.shard.undo.state.UndoRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
@@ -19,6 +16,9 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.ReplayCache;
 
 /** The stage of {@link #PILOT} is requested before a lossy recovery, and the rest of its domain after it. */
 class StageRangesTest extends UndoFixture {
@@ -71,7 +71,8 @@ class StageRangesTest extends UndoFixture {
         directive.clearExtent().clearStageStarts().setStep(UndoStep.UNDO_STEP_COMMIT);
 
         call(ControlRequest.newBuilder()
-                .setDirectUndo(directive.setSequence(directive.getSequence() + 1).setPaused(true)));
+                .setDirectUndo(
+                        directive.setSequence(directive.getSequence() + 1).setPaused(true)));
 
         assertThat(readState().getStep()).isEqualTo(UndoStep.UNDO_STEP_COMMIT);
         assertThat(cache.isUsableIn(readState())).isTrue();

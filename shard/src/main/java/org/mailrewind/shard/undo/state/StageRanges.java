@@ -80,7 +80,9 @@ public final class StageRanges {
 
     /** Returns {@code repair} without its stages if no gap has ended one, because its replay then equals the preview's. */
     public static ResolvedRepair removeUnshortenedStages(ResolvedRepair repair) {
-        return isShortened(repair) ? repair : repair.toBuilder().clearStageRanges().build();
+        return isShortened(repair)
+                ? repair
+                : repair.toBuilder().clearStageRanges().build();
     }
 
     static boolean isShortened(ResolvedRepair repair) {

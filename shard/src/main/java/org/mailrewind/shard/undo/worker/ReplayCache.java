@@ -1,6 +1,5 @@
 package org.mailrewind.shard.undo.worker;
 
-import org.mailrewind.shard.undo.state.StageRanges;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.StageRanges;
 
 /**
  * Keeps one replica's replays of one repair between tasks: from the replay step to the commit, and from one part of a

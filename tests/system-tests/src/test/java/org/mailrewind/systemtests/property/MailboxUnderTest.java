@@ -129,8 +129,16 @@ final class MailboxUnderTest {
 
     /** Returns whether the email's last message was removed by a verb that has expired, so that the store reclaims it. */
     boolean isEmailExpired(long emailId) {
+        return releasePositions.getOrDefault(emailId, Long.MAX_VALUE) <= readHorizonPosition();
+    }
+
+    /** The span of one of the mailbox's undos can hold its horizon behind the shard's. */
+    long readHorizonPosition() {
         try (ShardView view = shard.openView()) {
-            return releasePositions.getOrDefault(emailId, Long.MAX_VALUE) <= view.getHorizonPosition();
+            long position = view.findMailbox(id).getHorizon().position();
+            HISTORY_KEEPS_ORDER.check(
+                    position <= view.getHorizonPosition(), () -> "the horizon " + position + " exceeds the shard's");
+            return position;
         }
     }
 

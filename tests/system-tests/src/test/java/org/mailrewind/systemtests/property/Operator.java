@@ -102,10 +102,6 @@ final class Operator {
         statistics.add("expired undos", repairCount - committedRepairs.size());
     }
 
-    long getHorizonPosition() {
-        return horizonPosition;
-    }
-
     void activateFilter(Filter filter) {
         assignFilterVersion(filter);
         shard.call(ControlRequest.newBuilder().setActivateFilter(activeFilter.toProto()));

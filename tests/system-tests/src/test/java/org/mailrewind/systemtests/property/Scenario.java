@@ -303,8 +303,9 @@ final class Scenario {
             response.getHistoryList().forEach(entry -> actual.add(entry.getPosition() + entry.getVerb()));
             request.setPage(response.getNextPage());
         } while (!request.getPage().isEmpty());
+        long horizonPosition = user.mailbox.readHorizonPosition();
         List<String> expected = user.mailbox.model.getHistory().stream()
-                .filter(entry -> entry.position() > operator.getHorizonPosition())
+                .filter(entry -> entry.position() > horizonPosition)
                 .map(entry -> entry.position() + entry.verb().getName())
                 .toList();
         HISTORY_KEEPS_ORDER.checkEqual(actual, expected, "the history");
