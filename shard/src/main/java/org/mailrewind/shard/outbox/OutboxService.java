@@ -31,6 +31,7 @@ public final class OutboxService implements AutoCloseable {
 
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration REPORT_TIMEOUT = Duration.ofMillis(500);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration TLS_RETRY_INTERVAL = Duration.ofMinutes(1);
     private static final Duration WARNING_AGE = Duration.ofMinutes(15);
@@ -194,16 +195,21 @@ public final class OutboxService implements AutoCloseable {
         }
     }
 
-    /** Returns false if {@code connection} has failed. */
+    /** Returns whether {@code connection} may carry a further command, which implies that the shard has logged the last answer. */
     private boolean runTask(Task task, RelayConnection connection) {
         ShardAccess replica = task.shard().replica;
         SendAttempt attempt = null;
         try {
             attempt = replica.isLeading() ? task.shard().prepareAttempt(task.item()) : null;
-            if (attempt != null) {
-                attempt.sendMail(connection);
+            if (attempt == null) {
+                return true;
             }
-            return true;
+            attempt.sendMail(connection);
+            // A crash then repeats at most one email for each connection, unless a shard is stalled.
+            return attempt.getReport()
+                    .thenApply(_ -> true)
+                    .completeOnTimeout(false, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
         } catch (IOException | RuntimeException e) {
             LOG.warn(
                     "An attempt to send mail to {} has failed: {}",

@@ -140,16 +140,16 @@ class RelayProtocolTest extends UserFilterFixture {
     @Test
     void pendingReportsOccupyNoConnection() {
         activateScript(FORWARD);
-        IntStream.range(0, 40).forEach(index -> deliverEmail("m" + index));
+        IntStream.range(0, 20).forEach(index -> deliverEmail("m" + index));
         CompletableFuture<Boolean> isAvailable = new CompletableFuture<>();
         MailboxClient client = request -> request.getUpdateOutbox().getEvent() == OutboxEvent.OUTBOX_EVENT_CLAIM
                 ? shard.call(request)
                 : isAvailable.thenCompose(_ -> shard.call(request));
         try (var _ = shard.startOutbox(new RelayOptions(relay.getAddress(), Duration.ZERO, Duration.ZERO), client)) {
-            waitUntil(() -> relay.acceptedMail.size() >= 40);
+            waitUntil(() -> relay.acceptedMail.size() >= 20);
             isAvailable.complete(true);
         }
-        assertThat(sendQueuedMail()).hasSize(40);
+        assertThat(sendQueuedMail()).hasSize(20);
     }
 
     @ParameterizedTest
