@@ -70,7 +70,7 @@ public record StoredEmail(
     }
 
     /** Returns whether the bytes are rendered from records. Such an email has no header row and no body row. */
-    boolean isRenderedNotice() {
+    public boolean isRenderedNotice() {
         return chunkSizeBytes == 0 && uploadId != 0;
     }
 

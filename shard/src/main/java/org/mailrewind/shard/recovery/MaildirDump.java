@@ -3,6 +3,8 @@ package org.mailrewind.shard.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -13,19 +15,27 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.Target;
 import org.mailrewind.raft.wal.DurableFiles;
+import org.mailrewind.replay.Diffs;
 import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.store.Folder;
+import org.mailrewind.store.HistoryTable;
 import org.mailrewind.store.OutboxTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.body.DamagedContentException;
 import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.StorageException;
@@ -46,6 +56,7 @@ final class MaildirDump {
 
     private final Path root;
     private final long minFreeBytes;
+    private final Set<Long> undos = new TreeSet<>();
     private long messageCount;
 
     MaildirDump(Path root, long minFreeBytes) {
@@ -67,6 +78,12 @@ final class MaildirDump {
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
+        if (!undos.isEmpty()) {
+            LOG.warn(
+                    "The history that is kept in {} has cutovers of the undos {}; repeat those that `undo list` lacks",
+                    root,
+                    undos.stream().map(Diffs::formatUndoId).toList());
+        }
         return messageCount;
     }
 
@@ -80,23 +97,54 @@ final class MaildirDump {
                 name.length() + DISCARDED_SUFFIX.length() <= MAX_FILE_NAME_LENGTH
                         ? name
                         : account.id().toString());
+        LongSet restoredIds = collectRestoredIds(mailbox, position);
         for (Folder folder : mailbox.getFolders().listAll()) {
             mailbox.getMessages().visit(folder.getId(), 1, Folder.MAX_UID, message -> {
-                if (message.id().getPosition() > position) {
-                    skipIfDamaged(
-                            "email " + message.emailId() + " of " + account.address(),
-                            () -> writeEmail(
-                                    mailbox,
-                                    message.emailId(),
-                                    message.uid(),
-                                    message.flags(),
-                                    maildir,
-                                    folder.getName()));
-                }
+                skipIfDamaged("email " + message.emailId() + " of " + account.address(), () -> {
+                    // A notice would describe an undo that the surviving history may lack.
+                    if ((restoredIds.contains(message.id().value()) || mayBeCreatedAfter(mailbox, message, position))
+                            && !mailbox.getEmails().get(message.emailId()).isRenderedNotice()) {
+                        writeEmail(
+                                mailbox, message.emailId(), message.uid(), message.flags(), maildir, folder.getName());
+                    }
+                });
                 return true;
             });
         }
         writeDiscardedEmails(mailbox, position, maildir);
+    }
+
+    /** Returns the ids of the messages that cutovers after {@code position} have restored. Such an id can be of any age. */
+    private LongSet collectRestoredIds(StoredMailbox mailbox, long position) {
+        LongSet messageIds = new LongOpenHashSet(0);
+        HistoryTable history = mailbox.getHistory();
+        Consumer<HistoryRecord> visitor = entry -> {
+            HistoryRecord cutover = entry.getVerb().hasCutover() ? history.findOutline(entry.getPosition()) : null;
+            if (cutover != null) {
+                undos.add(cutover.getVerb().getCutover().getUndo());
+                history.visitChanges(cutover, change -> {
+                    if (change.getKind() == ChangeKind.CHANGE_KIND_RESTORED) {
+                        messageIds.add(change.getMessageId());
+                    }
+                });
+            }
+        };
+        skipIfDamaged(
+                "the history of mailbox " + mailbox.getId(),
+                () -> history.visitLayoutEntries(position, visitor, _ -> {}));
+        return messageIds;
+    }
+
+    /** A repeat creates its messages under the first delivery's id, and retains the email. So may a cutover whose record has expired. */
+    private static boolean mayBeCreatedAfter(StoredMailbox mailbox, StoredMessage message, long position) {
+        return message.id().getPosition() > position
+                || (message.arrival().position() > position
+                        && (mailbox.getShard().getHorizonPosition() > position
+                                || mailbox.getEmails()
+                                                .get(message.emailId())
+                                                .usage()
+                                                .releasePosition()
+                                        > position));
     }
 
     /** No undo can restore these any more, and the filter, the purge or the client may have been wrong. */

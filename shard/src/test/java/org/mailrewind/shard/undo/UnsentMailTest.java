@@ -20,6 +20,7 @@ import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.outbox.OutboxService;
 import org.mailrewind.shard.recovery.KeptData;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
 
 /** An email whose forward or rejection is not sent goes to INBOX, exactly if the timeline in force has no other copy. */
 class UnsentMailTest extends UserFilterFixture {
@@ -152,16 +153,43 @@ class UnsentMailTest extends UserFilterFixture {
         activateScript("if header :is \"Subject\" \"spam\" { discard; } else { " + FORWARD + " }");
         deliverEmail("a");
         deliverEmail("spam");
-        try (ShardView view = engine.context.openView()) {
-            new KeptData(root).keepMail(0, view, KeptData.LeaderHistory.UNKNOWN, 0);
-        }
+        assertThat(keepMail(root, 0)).containsExactly(Requests.ADDRESS, Requests.ADDRESS + ".discarded");
+    }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardedReplicaKeepsOlderMailThatHasReturned(boolean isRepeat, @TempDir Path root) throws IOException {
+        activateFilter("if header :is \"Subject\" \"a\" { discard; }");
+        deliverEmail("shared");
+        deliverEmail("a");
+        long position = readMailbox(Requests.ADDRESS, StoredMailbox::getVersion);
+        if (isRepeat) {
+            activateFilter("keep;");
+            deliverEmail("a");
+        } else {
+            runUndo(createFilterRepair("keep;"));
+        }
+        assertThat(keepMail(root, position)).containsExactly(Requests.ADDRESS);
         try (Stream<Path> files = Files.walk(root)) {
-            assertThat(files.map(Path::getParent)
-                            .filter(directory -> directory.endsWith("cur"))
-                            .map(directory ->
-                                    directory.getParent().getFileName().toString()))
-                    .containsExactlyInAnyOrder(Requests.ADDRESS, Requests.ADDRESS + ".discarded");
+            assertThat(files.filter(file -> file.getParent().endsWith("cur"))
+                            .findFirst()
+                            .orElseThrow())
+                    .content()
+                    .startsWith("Subject: a");
+        }
+    }
+
+    /** Returns the name of each kept message's Maildir. */
+    private List<String> keepMail(Path root, long position) throws IOException {
+        try (ShardView view = engine.context.openView()) {
+            new KeptData(root).keepMailAfter(0, view, position, 0);
+        }
+        try (Stream<Path> files = Files.walk(root)) {
+            return files.map(Path::getParent)
+                    .filter(directory -> directory.endsWith("cur"))
+                    .map(directory -> directory.getParent().getFileName().toString())
+                    .sorted()
+                    .toList();
         }
     }
 

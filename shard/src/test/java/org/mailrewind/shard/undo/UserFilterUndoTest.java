@@ -97,7 +97,8 @@ class UserFilterUndoTest extends UserFilterFixture {
     void cancelledScriptChangeAloneIsACutover() {
         hijackScript(FORWARD);
         assertThat(runUndo(cancelHijacker()).getMailboxesChanged()).isOne();
-        assertThat(listScripts()).isEqualTo(ScriptSet.getDefaultInstance());
+        assertThat(listScripts())
+                .isEqualTo(ScriptSet.newBuilder().setHasLocalChoice(true).build());
     }
 
     @Test

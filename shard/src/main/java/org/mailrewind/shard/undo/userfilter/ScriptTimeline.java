@@ -42,7 +42,11 @@ final class ScriptTimeline {
                             && live.getActiveName().equals(change.getName())
                     ? change.toBuilder().setActivate(true).build()
                     : change;
-            setScripts(isCancelled ? before : ScriptSets.applyChange(before, planned, position), live);
+            setScripts(
+                    isCancelled
+                            ? keepLocalChoice(before, change, live)
+                            : ScriptSets.applyChange(before, planned, position),
+                    live);
         }
     }
 
@@ -73,6 +77,13 @@ final class ScriptTimeline {
             omittedNames.add(installed.getName());
         }
         setScripts(getScripts(table, position - 1), live);
+    }
+
+    /** Cancelling a client's choice is a choice too. Otherwise an import of an older export would activate the script again. */
+    private static ScriptSet keepLocalChoice(ScriptSet scripts, ChangeScript cancelled, ScriptSet live) {
+        return live.getHasLocalChoice() && !cancelled.getIsImport()
+                ? scripts.toBuilder().setHasLocalChoice(true).build()
+                : scripts;
     }
 
     static String getInstalledName(long undo) {
