@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.rpc.NodeAddress;
 
 /** A single replica without a log or a network, for unit tests and simulations of a state machine. */
@@ -142,6 +143,26 @@ public final class LocalRaftGroup<A, R> implements RaftGroup<A, R> {
                 index,
                 index,
                 List.of());
+    }
+
+    @Override
+    public CommittedData getCommittedData() {
+        return new CommittedData() {
+            @Override
+            public long getFirstIndex() {
+                return 1;
+            }
+
+            @Override
+            public List<WalEntry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+                return List.of();
+            }
+
+            @Override
+            public Optional<CheckpointLinks> linkLatestCheckpoint() {
+                return Optional.empty();
+            }
+        };
     }
 
     @Override

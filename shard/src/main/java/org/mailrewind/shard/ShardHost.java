@@ -116,7 +116,10 @@ public final class ShardHost implements AutoCloseable {
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
         rpcServer.register(ReplicaContext.CALL_FOLLOWER, this::handle);
-        ValueRepairer.registerMethod(rpcServer, replicas, resources);
+        ValueRepairer.registerMethod(
+                rpcServer,
+                shard -> Optional.ofNullable(replicas.get(shard))
+                        .map(replica -> replica.getDamagedValues().getRepairer()));
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);
@@ -350,9 +353,12 @@ public final class ShardHost implements AutoCloseable {
 
     /** Describes the recent failed commands and checksum mismatches, and the data kept from recoveries, for an operator. */
     public List<String> listRecentAlerts() {
-        return Stream.concat(
+        return Stream.of(
                         resources.alerts.listRecentAlerts().stream(),
+                        replicas.values().stream()
+                                .flatMap(replica -> replica.getDamagedValues().findWarning().stream()),
                         new KeptData(resources.options.dataDirectory()).findWarning().stream())
+                .flatMap(Function.identity())
                 .toList();
     }
 
@@ -438,10 +444,7 @@ public final class ShardHost implements AutoCloseable {
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
-        return response.exceptionally(failure -> {
-            replica.reportIfCorrupt(failure);
-            return toResponse.apply(Failures.classify(failure));
-        });
+        return response.exceptionally(failure -> toResponse.apply(replica.handleRequestFailure(failure)));
     }
 
     @Override

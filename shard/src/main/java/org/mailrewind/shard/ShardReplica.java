@@ -5,13 +5,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -33,6 +33,7 @@ import org.mailrewind.shard.proto.DigestRange;
 import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.query.ChangeQuery;
+import org.mailrewind.shard.recovery.DamagedValues;
 import org.mailrewind.shard.recovery.GapService;
 import org.mailrewind.shard.recovery.KeptData;
 import org.mailrewind.shard.recovery.ValueRepairer;
@@ -73,7 +74,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
     private final Maintenance maintenance;
     private final ReplicaDigests digests;
     private final GapService gapService;
-    private final Set<ValuePointer> valuesInRepair = ConcurrentHashMap.newKeySet();
+    private final DamagedValues damagedValues;
     private volatile FeatureLevel knownFeatureLevel = FeatureLevel.RELEASE_0_1;
     private volatile ShardFilters filters = ShardFilters.BUILT_IN;
     private volatile KeptData.LeaderHistory leaderHistory = KeptData.LeaderHistory.UNKNOWN;
@@ -106,6 +107,9 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
                         this::getFeatureLevel,
                         resources.availableWriteBytes),
                 resources.scanPool);
+        damagedValues = new DamagedValues(
+                new ValueRepairer(this, raftNode.getAddress(), this::findStartedGroup, resources),
+                this::rebuildIfCorrupt);
         undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
         stateMachine = openStateMachine();
         database.findOpenFailure().ifPresent(_ -> resources.corruptions.increment());
@@ -219,41 +223,26 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
     @Override
     public void reportIfCorrupt(Throwable failure) {
         Failures.findDamagedContent(failure).ifPresent(damage -> resources.alerts.reportDamagedContent(shard, damage));
-        ValuePointer pointer = Failures.findCorruption(failure)
-                .map(StorageException::getDamagedValue)
-                .orElse(null);
-        if (pointer == null) {
-            rebuildIfCorrupt(failure);
-        } else if (valuesInRepair.add(pointer)) {
-            var _ = repairFromPeers(pointer, value -> database.repairSegmentValue(pointer, value))
-                    .thenAccept(repaired -> {
-                        if (!repaired) {
-                            rebuildIfCorrupt(failure);
-                        }
-                        valuesInRepair.remove(pointer);
-                    });
-        }
+        DamagedValues.findDamagedValue(failure)
+                .ifPresentOrElse(damagedValues::startRepair, () -> rebuildIfCorrupt(failure));
     }
 
-    /** The result says whether a peer has supplied the value and {@code writer} has stored it. */
-    private CompletableFuture<Boolean> repairFromPeers(ValuePointer pointer, Consumer<byte[]> writer) {
-        // The group verifies its checkpoint while it starts, so this must not wait for the start.
-        List<NodeAddress> replicas =
-                group.state() == Future.State.SUCCESS ? getGroup().listLastKnownReplicas() : List.of();
-        List<NodeAddress> peers = replicas.stream()
-                .filter(peer -> !peer.equals(raftNode.getAddress()))
-                .toList();
-        return new ValueRepairer(this, resources)
-                .repairValue(pointer, peers, writer)
-                .handle((_, failure) -> {
-                    if (failure == null) {
-                        LOG.error("Shard {} has repaired the damaged {} from a peer; check the disk", shard, pointer);
-                        resources.corruptions.increment();
-                    } else {
-                        LOG.warn("Shard {} cannot repair {}: {}", shard, pointer, failure.toString());
-                    }
-                    return failure == null;
-                });
+    /** Starts any repair that {@code failure} calls for, and returns the answer to the request that has met it. */
+    Failure handleRequestFailure(Throwable failure) {
+        reportIfCorrupt(failure);
+        return damagedValues.isUnrepaired(failure)
+                ? Failures.create(
+                        FailureCode.FAILURE_CODE_DAMAGED_EMAIL,
+                        "an email is damaged on disk, and has not been repaired")
+                : Failures.classify(failure);
+    }
+
+    DamagedValues getDamagedValues() {
+        return damagedValues;
+    }
+
+    private Optional<RaftGroup<?, ?>> findStartedGroup() {
+        return group.state() == Future.State.SUCCESS ? Optional.of(getGroup()) : Optional.empty();
     }
 
     /** Takes the replica out of service if {@code failure} was caused by corrupt data. */
@@ -352,6 +341,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
     @Override
     public void close() {
         group.completeExceptionally(new RaftException(RaftException.Reason.NOT_LEADER, "the replica did not start"));
+        damagedValues.close();
         raftNode.stopGroup(ShardAccess.getGroupId(shard));
         if (leading) {
             stateMachine.onLeaderStop();
@@ -489,7 +479,17 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
 
         @Override
         public boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
-            return repairFromPeers(pointer, writer).join();
+            return damagedValues.repairCheckpointValue(pointer, writer);
+        }
+
+        @Override
+        public void onLostValueReplacement() {
+            damagedValues.renewCheckpoint();
+        }
+
+        @Override
+        public void onDamagedValueRead(ValuePointer pointer) {
+            damagedValues.recordFailedEntry(pointer);
         }
 
         @Override

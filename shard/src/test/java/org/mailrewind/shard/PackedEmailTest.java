@@ -3,6 +3,7 @@ package org.mailrewind.shard;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,7 +147,8 @@ class PackedEmailTest {
 
     @ParameterizedTest
     @ValueSource(ints = {20_000, 400_000})
-    void damagedAttachmentIsSkippedByATextFilterAndNeverServed(int sizeBytes) throws IOException {
+    @Timeout(60)
+    void damagedAttachmentIsSkippedByATextFilterAndNeverServed(int sizeBytes) throws Exception {
         String email = buildEmail(PDF + generateBase64(sizeBytes), "\r\nafter");
         deliver(email);
         shard.close();
@@ -161,6 +164,10 @@ class PackedEmailTest {
 
         assertThat(holds(":text :is \"after\"")).isTrue();
         assertThatThrownBy(() -> readRange(0, 20_000)).hasCauseInstanceOf(RefusedException.class);
+        // No peer and no checkpoint has the value, so the replica leaves service to rebuild it.
+        while (catchThrowable(() -> readRange(0, 10)) == null) {
+            Thread.sleep(1);
+        }
         assertThatThrownBy(() -> readRange(0, 10)).hasCauseInstanceOf(RefusedException.class);
     }
 

@@ -365,6 +365,69 @@ class ReplicatedShardTest {
         assertThat(sumCounters("mailrewind.raft.failures")).isZero();
     }
 
+    /** Returns the id of an email whose body every replica has in its checkpoint. */
+    private long deliverCheckpointedEmail(byte[] email) throws Exception {
+        level = FeatureLevel.LATEST;
+        long emailId = deliverEmail(email);
+        for (Node node : nodes) {
+            waitUntilServing(node);
+            waitUntil(() -> node.directory().resolve(BODY_SEGMENT).toFile().length() >= email.length);
+            RaftGroup<?, ?> group = getGroup(node, 0);
+            waitUntil(() -> group.writeCheckpoint()
+                    .handle((_, failure) -> failure == null)
+                    .join());
+        }
+        return emailId;
+    }
+
+    private static void damageBody(Node node) throws IOException {
+        Files.write(node.directory().resolve(BODY_SEGMENT), new byte[4096], StandardOpenOption.WRITE);
+    }
+
+    /** Returns the email's bytes as text, or the failure. */
+    private String tryReadEmail(long emailId, int sizeBytes) {
+        ReadEmail.Builder read = ReadEmail.newBuilder().setEmailId(emailId).setLength(sizeBytes);
+        return client.call(Requests.start().setReadEmail(read).build())
+                .thenApply(response -> response.getEmailBytes().toString(ISO_8859_1))
+                .exceptionally(Throwable::toString)
+                .join();
+    }
+
+    @Test
+    void bodyThatIsDamagedOnAllReplicasCostsOnlyItsEmail() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverCheckpointedEmail(email);
+        for (Node node : nodes) {
+            damageBody(node);
+        }
+
+        waitUntil(() -> sumCounters("mailrewind.raft.failures") > 0
+                || tryReadEmail(emailId, email.length).contains("[Lost to disk damage]"));
+
+        assertThat(sumCounters("mailrewind.raft.failures")).isZero();
+        assertThat(tryReadEmail(emailId, email.length)).hasSize(email.length);
+        assertThat(listAlerts()).anyMatch(alert -> alert.contains("lost-emails.txt"));
+        client.call(Requests.deliver("later").build()).join();
+        assertThat(countMessages()).isEqualTo(3);
+    }
+
+    @Test
+    void bodyIsNotGivenUpWhileTheReplicaWithAnIntactCopyIsSilent() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverCheckpointedEmail(email);
+        network.isolate(addresses.getLast());
+        damageBody(nodes.get(0));
+        damageBody(nodes.get(1));
+
+        waitUntil(() -> sumCounters("mailrewind.raft.failures") > 0
+                || tryReadEmail(emailId, email.length).contains("has not been repaired"));
+
+        assertThat(sumCounters("mailrewind.raft.failures")).isZero();
+        assertThat(countMessages()).isEqualTo(2);
+        network.heal();
+        waitUntil(() -> tryReadEmail(emailId, email.length).equals(new String(email, ISO_8859_1)));
+    }
+
     @Test
     void checkpointRepairsABodyThatWasDamagedBeforeIt() throws Exception {
         level = FeatureLevel.RELEASE_0_2;

@@ -487,7 +487,8 @@ class ShardHostTest {
     }
 
     @Test
-    void corruptBodyIsNeverServedAndTakesTheReplicaOutOfService() throws IOException {
+    @Timeout(60)
+    void corruptBodyIsNeverServedAndTakesTheReplicaOutOfService() throws Exception {
         byte[] body = new byte[100_000];
         new Random(1).nextBytes(body);
         MailboxRequest.Builder delivery = deliver("a");
@@ -511,6 +512,11 @@ class ShardHostTest {
                 Requests.start()
                         .setReadEmail(ReadEmail.newBuilder().setEmailId(1).setLength(100)),
                 FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+        while (shard.call(openFolder("INBOX").build())
+                .handle((_, failure) -> failure == null)
+                .join()) {
+            Thread.sleep(1);
+        }
         assertRefused(openFolder("INBOX"), FailureCode.FAILURE_CODE_NOT_LEADER);
     }
 

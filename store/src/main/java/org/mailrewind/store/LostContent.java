@@ -2,10 +2,17 @@ package org.mailrewind.store;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.body.BodyRow;
+import org.mailrewind.store.body.BodySegmentTable;
+import org.mailrewind.store.body.BodySegmentTable.Owner;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.Snapshot;
@@ -15,12 +22,14 @@ import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.RowReader;
+import org.mailrewind.store.kv.Rows;
+import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each email whose content a {@linkplain Database#salvage salvage} has dropped a placeholder of the same size.
- * Otherwise every fetch, search and replay that includes the email would fail as a whole.
+ * Gives each email whose content a {@linkplain Database#salvage salvage} has dropped, or no replica can read, a placeholder
+ * of the same size. Otherwise every fetch, search and replay that includes the email would fail as a whole.
  */
 public final class LostContent {
     private static final Logger LOG = LoggerFactory.getLogger(LostContent.class);
@@ -30,9 +39,25 @@ public final class LostContent {
     private static final String FILLER_LINE = LINE_END + " " + NOTICE;
 
     private static final byte[] LAST_ID_KEY = Keys.start(Keys.LOST_CONTENT).build();
+    private static final byte[] STATE_END_KEY =
+            new Encoder().putFixed(-1).putByte(Keys.LAST).build();
+
+    /** An email that has lost content. */
+    public record Email(MailboxId mailbox, EmailId id) {
+        /** Returns the mailbox's address and the email's id. */
+        public String describe(ShardReader shard) {
+            return describe(shard.rows);
+        }
+
+        private String describe(RowReader rows) {
+            return ContentScrub.describeMailbox(rows, mailbox) + " " + id;
+        }
+    }
 
     private final WriteBuffer rows;
-    private final List<String> lostEmails = new ArrayList<>();
+
+    /** Several emails can share a chunk. */
+    private final Set<ByteString> replacedKeys = new HashSet<>();
 
     private LostContent(WriteBuffer rows) {
         this.rows = rows;
@@ -41,23 +66,68 @@ public final class LostContent {
     /** Needs the database's only write buffer. Returns the address and the id of each email that got a placeholder. */
     public static List<String> insertPlaceholders(Database database) {
         try (Snapshot snapshot = database.openBulkSnapshot();
-                Cursor state = snapshot.scan(
-                        Family.STATE,
-                        Keys.EMPTY_VALUE,
-                        new Encoder().putFixed(-1).putByte(Keys.LAST).build());
                 WriteBuffer rows = database.openWriteBuffer()) {
+            List<String> lostEmails = new ArrayList<>();
             LostContent content = new LostContent(rows);
+            visitEmails(snapshot, Keys.EMPTY_VALUE, STATE_END_KEY, (email, stored) -> {
+                if (content.completeEmail(email.mailbox(), email.id(), stored, null)) {
+                    lostEmails.add(email.describe(rows));
+                    rows.commit();
+                }
+            });
+            return lostEmails;
+        }
+    }
+
+    private static void visitEmails(RowReader rows, byte[] from, byte[] to, BiConsumer<Email, StoredEmail> visitor) {
+        try (Cursor state = rows.scan(Family.STATE, from, to)) {
             while (state.next()) {
                 byte[] key = state.getKey();
                 if (key[Long.BYTES] == Keys.EMAIL) {
-                    content.completeEmail(
-                            new MailboxId(new Decoder(key).readFixed()),
-                            new EmailId(Keys.decode(key).readOrdered()),
+                    visitor.accept(
+                            new Email(
+                                    new MailboxId(new Decoder(key).readFixed()),
+                                    new EmailId(Keys.decode(key).readOrdered())),
                             StoredEmail.decode(state.getValue()));
                 }
             }
-            return content.lostEmails;
         }
+    }
+
+    /** Returns the emails, removed ones included, that have a body or a chunk with {@code bodyKey}. */
+    static List<Email> listEmails(Rows rows, byte[] bodyKey) {
+        boolean isShared = bodyKey[Long.BYTES] != Keys.BODY && bodyKey[Long.BYTES] != Keys.UPLOAD_CHUNK;
+        MailboxId owner = isShared ? null : new MailboxId(new Decoder(bodyKey).readFixed());
+        List<Email> emails = new ArrayList<>();
+        visitEmails(
+                rows,
+                owner == null ? Keys.EMPTY_VALUE : Keys.of(owner, Keys.EMAIL, 0),
+                owner == null ? STATE_END_KEY : Keys.of(owner, Keys.EMAIL, -1),
+                (email, stored) -> {
+                    if (listParts(rows, email.mailbox(), email.id(), stored).stream()
+                            .anyMatch(part -> Arrays.equals(part.key(), bodyKey))) {
+                        emails.add(email);
+                    }
+                });
+        return emails;
+    }
+
+    /**
+     * Replaces the body or chunk that has the value by a placeholder, without reading it or any other value. Returns false
+     * if the value has moved, or none of {@code emails} exists any longer.
+     */
+    static boolean replaceValue(WriteBuffer rows, ValuePointer pointer, List<Email> emails) {
+        Owner owner = BodySegmentTable.findOwner(rows, pointer);
+        if (owner == null || !pointer.equals(rows.findPointer(owner.family(), owner.key()))) {
+            return false;
+        }
+        LostContent content = new LostContent(rows);
+        boolean replaced = false;
+        for (Email email : emails) {
+            StoredEmail stored = new EmailTable(rows, email.mailbox()).find(email.id());
+            replaced |= stored != null && content.completeEmail(email.mailbox(), email.id(), stored, owner.key());
+        }
+        return replaced;
     }
 
     /** Returns the highest id of an email that has a placeholder, or zero. */
@@ -66,41 +136,61 @@ public final class LostContent {
         return value == null ? 0 : new Decoder(value).readVarint();
     }
 
-    private void completeEmail(MailboxId mailbox, EmailId id, StoredEmail email) {
+    /** A body, or a chunk of an upload. A chunk holds the email's bytes from {@code offset} on, which may be in its header. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Part(byte[] key, int offset, int sizeBytes) {}
+
+    private static List<Part> listParts(Rows rows, MailboxId mailbox, EmailId id, StoredEmail email) {
         if (email.isRenderedNotice()) {
-            return;
+            return List.of();
         }
         EmailTable emails = new EmailTable(rows, mailbox);
+        int chunkBytes = email.chunkSizeBytes();
+        if (chunkBytes == 0) {
+            int headerBytes = email.headerSizeBytes();
+            return List.of(new Part(emails.getBodyKey(id), headerBytes, email.sizeBytes() - headerBytes));
+        }
+        List<Part> parts = new ArrayList<>();
+        for (int offset = email.getUploadOffset(); offset < email.sizeBytes(); offset += chunkBytes) {
+            byte[] key = emails.getUploads(email.isShared()).getChunkKey(email.uploadId(), parts.size());
+            parts.add(new Part(key, offset, Math.min(chunkBytes, email.sizeBytes() - offset)));
+        }
+        return parts;
+    }
+
+    /** Replaces the part with {@code lostKey}, or if that is null whatever the email lacks. Returns whether it did. */
+    private boolean completeEmail(MailboxId mailbox, EmailId id, StoredEmail email, byte @Nullable [] lostKey) {
+        if (email.isRenderedNotice()) {
+            return false;
+        }
         boolean replaced = replaceHeaderIfLost(
                 Keys.ofPosition(mailbox, id.value()),
                 Math.min(email.headerSizeBytes(), EmailTable.MAX_STORED_HEADER_BYTES));
-        int chunkBytes = email.chunkSizeBytes();
-        if (chunkBytes == 0) {
-            replaced |= replaceBodyIfLost(
-                    emails.getBodyKey(id), ByteString.EMPTY, email.sizeBytes() - email.headerSizeBytes());
-        } else {
-            // The chunks hold the header block too, which is restored from its copy.
-            ByteString header = ByteString.copyFrom(emails.readHeader(id)).substring(email.getUploadOffset());
-            UploadTable uploads = emails.getUploads(email.isShared());
-            int uploadBytes = email.sizeBytes() - email.getUploadOffset();
-            for (int offset = 0; offset < uploadBytes; offset += chunkBytes) {
-                int end = Math.min(offset + chunkBytes, uploadBytes);
-                ByteString prefix = header.substring(Math.min(offset, header.size()), Math.min(end, header.size()));
-                replaced |= replaceBodyIfLost(
-                        uploads.getChunkKey(email.uploadId(), offset / chunkBytes), prefix, end - offset);
+        for (Part part : listParts(rows, mailbox, id, email)) {
+            if (replacedKeys.contains(ByteString.copyFrom(part.key()))) {
+                replaced = true;
+            } else if (lostKey == null ? isMissing(part) : Arrays.equals(part.key(), lostKey)) {
+                // The chunks hold the header block too, which is restored from its copy.
+                ByteString header = ByteString.copyFrom(new EmailTable(rows, mailbox).readHeader(id));
+                int start = Math.min(part.offset(), header.size());
+                replacePart(part, header.substring(start, Math.min(start + part.sizeBytes(), header.size())));
+                replaced = true;
             }
         }
         if (replaced) {
-            LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
-            lostEmails.add(ContentScrub.describeMailbox(rows, mailbox) + " " + id);
-            rows.put(
-                    Family.META,
-                    LAST_ID_KEY,
-                    new Encoder()
-                            .putVarint(Math.max(id.value(), readLastEmailId(rows)))
-                            .build());
-            rows.commit();
+            recordLostEmail(mailbox, id);
         }
+        return replaced;
+    }
+
+    private void recordLostEmail(MailboxId mailbox, EmailId id) {
+        LOG.error("A placeholder replaces the lost part of email {} in mailbox {}", id, mailbox);
+        rows.put(
+                Family.META,
+                LAST_ID_KEY,
+                new Encoder()
+                        .putVarint(Math.max(id.value(), readLastEmailId(rows)))
+                        .build());
     }
 
     private boolean replaceHeaderIfLost(byte[] key, int sizeBytes) {
@@ -115,17 +205,19 @@ public final class LostContent {
         return true;
     }
 
-    private boolean replaceBodyIfLost(byte[] key, ByteString prefix, int sizeBytes) {
-        byte[] row = rows.get(Family.BODIES, key);
-        boolean lost = row == null
-                ? sizeBytes > 0
-                : !new BodyRow(row, row.length).getRuns().isEmpty() && rows.get(Family.ATTACHMENTS, key) == null;
-        if (lost) {
-            ByteString content = prefix.concat(createPlaceholder(NOTICE, LINE_END, sizeBytes - prefix.size()));
-            rows.delete(Family.BODIES, key);
-            rows.put(Family.BODIES, key, PackedBody.wrap(content).bodyRow().toByteArray());
-        }
-        return lost;
+    private boolean isMissing(Part part) {
+        byte[] row = rows.get(Family.BODIES, part.key());
+        return row == null
+                ? part.sizeBytes() > 0
+                : !new BodyRow(row, row.length).getRuns().isEmpty() && rows.get(Family.ATTACHMENTS, part.key()) == null;
+    }
+
+    private void replacePart(Part part, ByteString prefix) {
+        ByteString content = prefix.concat(createPlaceholder(NOTICE, LINE_END, part.sizeBytes() - prefix.size()));
+        replacedKeys.add(ByteString.copyFrom(part.key()));
+        rows.delete(Family.ATTACHMENTS, part.key());
+        rows.delete(Family.BODIES, part.key());
+        rows.put(Family.BODIES, part.key(), PackedBody.wrap(content).bodyRow().toByteArray());
     }
 
     private static ByteString createPlaceholder(String firstLine, String terminator, int sizeBytes) {

@@ -10,6 +10,7 @@ import org.mailrewind.store.body.BodySegment;
 import org.mailrewind.store.body.BodySegmentTable;
 import org.mailrewind.store.database.Snapshot;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.ValuePointer;
 import org.mailrewind.store.segment.ReplaySegments;
 
 /** A shard as of one applied batch. It keeps overwritten rows on disk, so close it within seconds. */
@@ -71,6 +72,16 @@ public final class ShardView extends ShardReader implements AutoCloseable {
             segments.close();
         }
         snapshot.close();
+    }
+
+    public boolean hasSegmentValue(ValuePointer pointer) {
+        return BodySegmentTable.findOwner(rows, pointer) != null;
+    }
+
+    /** For a value that several mailboxes share, this reads all of the shard's emails' rows. */
+    public List<LostContent.Email> listEmailsContaining(ValuePointer pointer) {
+        BodySegmentTable.Owner owner = BodySegmentTable.findOwner(rows, pointer);
+        return owner == null ? List.of() : LostContent.listEmails(rows, owner.key());
     }
 
     public List<BodySegment> listBodySegments() {

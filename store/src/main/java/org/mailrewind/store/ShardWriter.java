@@ -4,6 +4,7 @@ import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.kv.ValuePointer;
 import org.mailrewind.store.segment.ReplaySegments;
 
 /** The latest state of a shard, for its apply thread. Changes become visible to views at {@link #commit}. */
@@ -96,6 +98,11 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** Runs one step of the compaction of a segment file, unless the segment no longer exists. */
     public void compactSegment(long number) {
         buffer.getSegmentWriter().compactSegment(number);
+    }
+
+    /** See {@link LostContent#replaceValue}. */
+    public boolean replaceLostValue(ValuePointer pointer, List<LostContent.Email> emails) {
+        return LostContent.replaceValue(buffer, pointer, emails);
     }
 
     /**

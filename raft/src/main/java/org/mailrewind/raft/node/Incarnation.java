@@ -373,7 +373,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         if (current != null) {
             current.onTick(elector::onStalledLeadership);
-            if (current.isApplyStalled()) {
+            // A file system can refuse writes although it has free bytes, for lack of inodes or by a quota.
+            if (current.isApplyStalled()
+                    || (diskFullRetrier.isWaiting() && !context.disk().isLow())) {
                 handOver.scheduleHandOver(current, current.listFollowerAddresses());
             }
         }

@@ -70,6 +70,16 @@ class LeaderProgressTest {
     }
 
     @Test
+    void leaderWhoseWritesFailDespiteFreeBytesHandsOver() {
+        leader.state.diskFull = true;
+        var _ = leader.propose("b");
+
+        cluster.waitForLeaderAmong(followers);
+
+        assertThat(leader.state.resetCount).hasValue(0);
+    }
+
+    @Test
     void followerThatReceivesNoEntriesIsReportedAsStalled() {
         followers.getFirst().freeBytes = 0;
         waitUntil("a stalled follower", () -> {

@@ -106,6 +106,7 @@ final class CommandApplier {
                 shard.compactSegment(command.getCompactSegment());
                 yield true;
             }
+            case REPLACE_LOST_VALUE -> LostValues.applyCommand(shard, command.getReplaceLostValue());
             case DIGEST_RANGE, KIND_NOT_SET -> true;
         };
     }

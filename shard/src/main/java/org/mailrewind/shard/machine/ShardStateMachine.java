@@ -99,6 +99,12 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         /** See {@link StateMachine#keepUnopenedFiles}. */
         default void onUnopenedFilesDiscard(Path source) throws IOException {}
 
+        /** A command has given an email a placeholder, but the latest checkpoint still has the damaged value. */
+        default void onLostValueReplacement() {}
+
+        /** A command cannot apply, because it reads a value that fails its checksum. */
+        default void onDamagedValueRead(ValuePointer pointer) {}
+
         /** See {@link CheckpointScan.Repairer}. Any thread may call this. */
         default boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
             return false;
@@ -182,7 +188,7 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             }
             // The later commands use the time before the correction for segments, and the rows do not hold that time.
             isResumable &= !command.hasCorrectTimeMs();
-            Object result = applier.apply(command);
+            Object result = applyCommand(command);
             results.add(
                     command.hasMailbox() && result instanceof MailboxResponse response
                             ? limitResponse(isProposer ? extendResponse(command.getMailbox(), response) : response)
@@ -195,6 +201,19 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
             commitWrites(index, 0);
         }
         return results;
+    }
+
+    private Object applyCommand(Command command) {
+        try {
+            Object result = applier.apply(command);
+            if (command.hasReplaceLostValue() && result.equals(true)) {
+                listener.onLostValueReplacement();
+            }
+            return result;
+        } catch (StorageException e) {
+            Optional.ofNullable(e.getDamagedValue()).ifPresent(listener::onDamagedValueRead);
+            throw e;
+        }
     }
 
     @Override

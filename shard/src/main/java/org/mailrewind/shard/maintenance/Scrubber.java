@@ -70,6 +70,9 @@ public final class Scrubber {
 
         long repairDelaySlices;
 
+        /** The pass has gone on beyond a value that was not repaired, so it does not count, and another follows at once. */
+        boolean hasSkippedRow;
+
         Progress(Path generationDirectory, long startSlice) {
             this.generationDirectory = generationDirectory;
             this.startSlice = startSlice;
@@ -92,13 +95,19 @@ public final class Scrubber {
             }
         }
 
-        /** A repair takes milliseconds, so the delay starts at one slice, and doubles while the same value fails. */
+        /** A repair takes milliseconds, so the delay starts at one slice, and doubles until the value is skipped. */
         void scheduleRetry(ValuePointer damagedValue, long slice) {
             repairDelaySlices = damagedValue.equals(lastDamagedValue)
                     ? Math.min(2 * repairDelaySlices, MAX_REPAIR_DELAY_SLICES)
                     : 1;
             lastDamagedValue = damagedValue;
             dueSlice = slice + repairDelaySlices;
+            if (repairDelaySlices == MAX_REPAIR_DELAY_SLICES) {
+                scan.skipRow();
+                hasSkippedRow = true;
+                // The end of the pass takes a slice.
+                dueSlice--;
+            }
         }
 
         void saveEndTime() {
@@ -176,7 +185,9 @@ public final class Scrubber {
                 }
                 return;
             }
-            progress.saveEndTime();
+            if (!progress.hasSkippedRow) {
+                progress.saveEndTime();
+            }
         } catch (StorageException e) {
             if (e.getKind() == StorageException.Kind.IO) {
                 LOG.warn("The scrub cannot read a replica's files, and continues at the same row later", e);
@@ -193,8 +204,9 @@ public final class Scrubber {
         }
         progress.scan = new ChecksumScan();
         progress.savePosition(slice);
-        if (progress.resumed) {
+        if (progress.resumed || progress.hasSkippedRow) {
             progress.resumed = false;
+            progress.hasSkippedRow = false;
             return;
         }
         progress.firstPass = false;

@@ -18,12 +18,15 @@ import org.mailrewind.raft.wal.DurableFiles;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.database.Database;
+import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps what a forced recovery or a resume drops from a node's replicas, until an operator deletes it. All methods block. */
 public record KeptData(Path shardsDirectory) {
     private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
+    private static final String LOST_EMAILS_FILE = "lost-emails.txt";
+    private static final String LOST_VALUE_INFIX = "-lost-";
 
     /**
      * The history that replaces a replica's.
@@ -40,8 +43,13 @@ public record KeptData(Path shardsDirectory) {
 
     public Optional<String> findWarning() {
         String[] names = getRoot().toFile().list();
-        return names == null || names.length == 0
-                ? Optional.empty()
+        if (names == null || names.length == 0) {
+            return Optional.empty();
+        }
+        return Stream.of(names).allMatch(name -> name.contains(LOST_VALUE_INFIX))
+                ? Optional.of("disk damage has destroyed a part of the emails that the files " + LOST_EMAILS_FILE
+                        + " in " + getRoot()
+                        + " list, on every replica; restore them from a backup, then delete the directory")
                 : Optional.of("it keeps data that a forced recovery or a resume has dropped in " + getRoot()
                         + "; restore each Maildir there with `mailbox import`, then delete the directory");
     }
@@ -78,7 +86,18 @@ public record KeptData(Path shardsDirectory) {
 
     /** Links the files of a damaged database, and returns a path beside them for the list of its lost emails. */
     public Path keepDamagedFiles(int shard, Path source, long timeMs) throws IOException {
-        return linkFiles(shard, source, "-damaged-", timeMs).resolve("lost-emails.txt");
+        return linkFiles(shard, source, "-damaged-", timeMs).resolve(LOST_EMAILS_FILE);
+    }
+
+    /** Saves the remains of a value that is about to get a placeholder, and lists the {@code emails} that contain it. */
+    void keepLostValue(int shard, ValuePointer pointer, byte[] damagedBytes, List<String> emails) throws IOException {
+        Path directory = getRoot()
+                .resolve(ShardAccess.getGroupId(shard) + LOST_VALUE_INFIX + pointer.segmentNumber() + "-"
+                        + pointer.offset());
+        DurableFiles.createDirectories(directory);
+        DurableFiles.sync(Files.write(directory.resolve("value"), damagedBytes));
+        DurableFiles.sync(Files.write(directory.resolve(LOST_EMAILS_FILE), emails));
+        DurableFiles.sync(directory);
     }
 
     /** Links the files of a database that does not open. */

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 
 class ScrubberTest {
     private static final int ROW_BYTES = 100_000;
@@ -137,6 +140,16 @@ class ScrubberTest {
         assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
     }
 
+    @Test
+    void scrubContinuesBeyondAnUnrepairedValue() throws IOException {
+        Replica replica = startReplica(3, true);
+        replica.damageSegmentValues();
+
+        verifySlices(Duration.ofSeconds(30).dividedBy(Scrubber.SLICE_INTERVAL));
+        assertThat(replica.reportedValues).hasSize(3);
+        assertThat(Scrubber.findOldestPassAge(replicas)).isEmpty();
+    }
+
     private void verifySlices(long sliceCount) {
         for (long i = 0; i < sliceCount; i++) {
             scrubber.verifyNextSlice();
@@ -172,6 +185,7 @@ class ScrubberTest {
         boolean corrupt;
         boolean repairEnabled;
         int damageReportCount;
+        final Set<ValuePointer> reportedValues = new HashSet<>();
         byte[] intactSegment = new byte[0];
 
         Replica(Path directory, Database database) {
@@ -208,6 +222,7 @@ class ScrubberTest {
                     .map(StorageException::getDamagedValue)
                     .ifPresent(pointer -> {
                         damageReportCount++;
+                        reportedValues.add(pointer);
                         if (repairEnabled) {
                             int endOffset = pointer.offset() + pointer.sizeBytes();
                             database.repairSegmentValue(

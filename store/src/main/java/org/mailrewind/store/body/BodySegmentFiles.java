@@ -78,6 +78,20 @@ public final class BodySegmentFiles {
 
     /** Reads a value to {@code target} at {@code targetOffset}, and verifies its checksum. */
     void readValue(ValuePointer pointer, byte[] target, int targetOffset) {
+        readBytes(pointer, target, targetOffset);
+        if (ValuePointer.computeChecksum(target, targetOffset, pointer.sizeBytes()) != pointer.checksum()) {
+            throw StorageException.ofDamagedValue(getPath(pointer.segmentNumber()), pointer);
+        }
+    }
+
+    /** Returns the value's bytes as they are stored, whatever their checksum. */
+    public byte[] readUnverifiedValue(ValuePointer pointer) {
+        byte[] value = new byte[pointer.sizeBytes()];
+        readBytes(pointer, value, 0);
+        return value;
+    }
+
+    private void readBytes(ValuePointer pointer, byte[] target, int targetOffset) {
         Path path = getPath(pointer.segmentNumber());
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             file.seek(pointer.offset());
@@ -86,9 +100,6 @@ public final class BodySegmentFiles {
             throw new StorageException(StorageException.Kind.CORRUPT, path + " ends before " + pointer, e);
         } catch (IOException e) {
             throw StorageException.of(path, e);
-        }
-        if (ValuePointer.computeChecksum(target, targetOffset, pointer.sizeBytes()) != pointer.checksum()) {
-            throw StorageException.ofDamagedValue(path, pointer);
         }
     }
 

@@ -3,6 +3,7 @@ package org.mailrewind.store.body;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -133,6 +134,13 @@ public final class BodySegmentTable {
             }
         }
         return segments;
+    }
+
+    /** Returns the row that points to the value, or null if the value is garbage or unknown. */
+    public static @Nullable Owner findOwner(RowReader rows, ValuePointer pointer) {
+        byte[] key = getOwnerKey(pointer.segmentNumber(), pointer.offset());
+        byte[] row = rows.get(Family.META, key);
+        return row == null ? null : Owner.decode(key, row);
     }
 
     /** Scans the {@link Owner} rows of the values of {@code segment} from {@code startOffset} on. */

@@ -55,7 +55,7 @@ public final class BodySegmentWriter {
         putHead(head);
         int endOffset = segment.compactedOffset();
         for (Owner owner : BodySegmentTable.listNextCompactedRows(rows, segment)) {
-            ValuePointer pointer = findPointer(owner.family(), owner.key());
+            ValuePointer pointer = rows.findPointer(owner.family(), owner.key());
             if (pointer != null && owner.matchesPointer(number, pointer)) {
                 rows.putRow(
                         owner.family(),
@@ -87,7 +87,7 @@ public final class BodySegmentWriter {
 
     /** Turns the value of a row that is about to be deleted into garbage, if it is in a segment. */
     void deleteValue(Family family, byte[] key) {
-        ValuePointer pointer = family.hasLargeValues() ? findPointer(family, key) : null;
+        ValuePointer pointer = family.hasLargeValues() ? rows.findPointer(family, key) : null;
         if (pointer != null) {
             releaseValue(pointer.segmentNumber(), pointer.offset(), pointer.sizeBytes());
         }
@@ -139,10 +139,6 @@ public final class BodySegmentWriter {
         head.sealSegment(segment);
         head.sealedBytes -= segment.sizeBytes();
         putHead(head);
-    }
-
-    private @Nullable ValuePointer findPointer(Family family, byte[] key) {
-        return ValuePointer.decode(family, rows.getRow(family, key));
     }
 
     private @Nullable BodySegment findSegment(long number) {

@@ -28,7 +28,7 @@ public final class CheckpointScan {
     /** Obtains a damaged value from a peer. */
     @FunctionalInterface
     public interface Repairer {
-        /** Passes the intact value to {@code writer}, and returns whether that succeeded. Blocks. */
+        /** Passes the intact value to {@code writer}, and returns whether the checkpoint is then usable. Blocks. */
         boolean repairValue(ValuePointer pointer, Consumer<byte[]> writer);
     }
 

@@ -43,6 +43,11 @@ public final class ChecksumScan {
                 : new RangeDigest.Start(families.element(), ByteString.copyFrom(nextKey));
     }
 
+    /** Leaves out the row at which {@link #advance} has failed. */
+    public void skipRow() {
+        nextKey = Arrays.copyOf(nextKey, nextKey.length + 1);
+    }
+
     private static byte[] createLastKey() {
         byte[] key = new byte[16];
         Arrays.fill(key, (byte) 0xFF);
@@ -68,18 +73,14 @@ public final class ChecksumScan {
             for (; !families.isEmpty(); families.remove()) {
                 try (Cursor cursor = snapshot.scanUncached(families.element(), nextKey, LAST_KEY)) {
                     while (cursor.next()) {
+                        nextKey = cursor.getKey();
                         if (remainingBytes < 0) {
-                            nextKey = cursor.getKey();
                             return false;
                         }
                         byte[] value = cursor.getValue();
                         remainingBytes -= Math.max(MIN_ROW_COST_BYTES, value.length);
                         check.checkRow(
-                                snapshot,
-                                families.element(),
-                                cursor.getKey(),
-                                value,
-                                readBytes -> remainingBytes -= readBytes);
+                                snapshot, families.element(), nextKey, value, readBytes -> remainingBytes -= readBytes);
                     }
                 }
                 nextKey = new byte[0];

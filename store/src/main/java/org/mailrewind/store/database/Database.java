@@ -298,6 +298,10 @@ public final class Database implements AutoCloseable {
         return generation.segmentFiles.readValue(pointer);
     }
 
+    public byte[] readUnverifiedSegmentValue(ValuePointer pointer) {
+        return generation.segmentFiles.readUnverifiedValue(pointer);
+    }
+
     /** Durably overwrites a damaged value, in the checkpoint too if that shares the file. */
     public void repairSegmentValue(ValuePointer pointer, byte[] value) {
         generation.segmentFiles.repairValue(pointer, value);

@@ -17,6 +17,7 @@ import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.MergingCursor;
 import org.mailrewind.store.kv.Rows;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -66,6 +67,11 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         return segments.loadValue(family, getRow(family, key));
+    }
+
+    /** Returns where the row's value is, or null if the row is absent or holds its value itself. */
+    public @Nullable ValuePointer findPointer(Family family, byte[] key) {
+        return ValuePointer.decode(family, getRow(family, key));
     }
 
     /** Returns what the row holds, which may be a {@link ValuePointer}. */
