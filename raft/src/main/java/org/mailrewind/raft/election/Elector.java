@@ -1,5 +1,7 @@
 package org.mailrewind.raft.election;
 
+import java.util.function.Consumer;
+import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +84,8 @@ public final class Elector {
     private final Supplier<StorageState> storageState;
     private final HistoryGuard historyGuard;
     private final Continuity continuity;
+    /** Retires this elector if a peer has seen a later state of its replica. */
+    private final Consumer<WitnessedState> revertCheck;
     private final EmptiedPeers emptiedPeers;
     private final LeaderDetector detector;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
@@ -114,7 +118,9 @@ public final class Elector {
             BooleanSupplier storageAllowsCampaign,
             Supplier<StorageState> storageState,
             HistoryGuard historyGuard,
-            Continuity continuity) {
+            Continuity continuity,
+            Consumer<WitnessedState> revertCheck) {
+        this.revertCheck = revertCheck;
         this.continuity = continuity;
         this.historyGuard = historyGuard;
         this.emptiedPeers = new EmptiedPeers(context.address());
@@ -371,6 +377,8 @@ public final class Elector {
             return;
         }
         ProbeRequest request = createProbeRequest(context.address(), node.getGroupId(), lastEntry)
+                .setReceiverState(StoredIndexes.findWitnessedState(
+                        storageState.get().storedIndexes(), peer.toString(), node.getTerm()))
                 .setHoldsAllCommittedEntries(createOwnReport().holdsAllCommittedEntries(context.address()))
                 .build();
         long sendNanos = System.nanoTime();
@@ -401,6 +409,8 @@ public final class Elector {
         }
         grantTicks.remove(peer);
         if (response != null && (response.getRunning() || response.getAwaitsProof()) && admitResponse(peer, response)) {
+            revertCheck.accept(StoredIndexes.findWitnessedState(
+                    response.getStoredIndexes(), context.address().toString(), response.getTerm()));
             highestTerm = Math.max(highestTerm, response.getTerm());
             ReplicaReport report = parseReport(response);
             emptiedPeers.recordResponse(peer, response);

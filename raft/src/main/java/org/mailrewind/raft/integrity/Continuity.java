@@ -1,5 +1,10 @@
 package org.mailrewind.raft.integrity;
 
+import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.Epochs;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import org.mailrewind.raft.proto.WitnessedState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -19,6 +24,7 @@ public final class Continuity {
 
     private final RuntimeRecord runtimeRecord;
     private final String groupId;
+    private final Set<WitnessedState> usedEvidence = ConcurrentHashMap.newKeySet();
     private boolean continuous;
     /** See {@link RuntimeRecord#findUnfencedTimeMs}. It is {@link Long#MAX_VALUE} unless the continuity is inherited. */
     private long inheritedTimeMs;
@@ -52,6 +58,19 @@ public final class Continuity {
             LOG.warn("Cannot update the runtime record of group {}", groupId, e);
         }
         return true;
+    }
+
+    /**
+     * Returns whether a peer has seen this running process in a state that it has never had. Each piece of evidence
+     * counts once, since the peer repeats it until a leader updates it. Does not block.
+     *
+     * @param lastEntry the end of the replica's complete log, read after {@code witnessed} has arrived
+     */
+    public boolean provesRevert(WitnessedState witnessed, LogPosition lastEntry) {
+        boolean lacksEntries = witnessed.getStoredIndex() > lastEntry.index()
+                && !Epochs.isGapBetween(witnessed.getTerm(), lastEntry.term());
+        return (lacksEntries || runtimeRecord.isUnrecordedTime(witnessed.getRecordedTimeMs()))
+                && usedEvidence.add(witnessed.toBuilder().clearTerm().build());
     }
 
     public synchronized boolean isContinuous() {

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.integrity;
 
+import org.mailrewind.raft.proto.WitnessedState;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -51,6 +52,15 @@ public final class StoredIndexes {
 
     public IndexesByNode getIndexes() {
         return indexes;
+    }
+
+    /** Returns what a replica in {@code term} that holds {@code indexes} has seen of the node with {@code address}. */
+    public static WitnessedState findWitnessedState(IndexesByNode indexes, String address, long term) {
+        return WitnessedState.newBuilder()
+                .setStoredIndex(indexes.getIndexesOrDefault(address, 0))
+                .setRecordedTimeMs(indexes.getRecordedTimesMsOrDefault(address, 0))
+                .setTerm(term)
+                .build();
     }
 
     /** Takes the leader's indexes. Does not block. */

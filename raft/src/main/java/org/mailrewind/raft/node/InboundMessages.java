@@ -1,5 +1,6 @@
 package org.mailrewind.raft.node;
 
+import org.mailrewind.raft.integrity.StoredIndexes;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -244,6 +245,8 @@ final class InboundMessages {
                     replica.setRequiredForQuorum(group.getRequiresEntries());
                 }
                 boolean acknowledged = replica.elector.onHeartbeat(leader, group.getTerm());
+                answer.setLeaderState(StoredIndexes.findWitnessedState(
+                        replica.storedIndexes.getIndexes(), request.getLeader(), replica.node.getTerm()));
                 if (acknowledged && group.hasStoredIndexes()) {
                     replica.storedIndexes.replaceIndexes(group.getStoredIndexes());
                 }
@@ -281,6 +284,8 @@ final class InboundMessages {
                     new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()),
                     request.getHoldsAllCommittedEntries());
         }
+        Optional.ofNullable(findRunning(request.getGroupId()))
+                .ifPresent(running -> running.stopIfReverted(request.getReceiverState()));
         Incarnation<?, ?> replica = findRunning(request.getGroupId());
         if (replica != null && request.getOffersLeadership()) {
             return replica.elector

@@ -1,5 +1,6 @@
 package org.mailrewind.raft.node;
 
+import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -106,6 +107,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private volatile boolean requiredForQuorum;
     private volatile boolean rolledBack;
     private volatile boolean restored;
+    private volatile boolean reverted;
     /** Set from a loss of data, or a start without any, until the replica has caught up. */
     private volatile boolean incomplete;
 
@@ -151,7 +153,8 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                 () -> isStorageComplete() && !context.syncMonitor().isHung(),
                 this::getStorageState,
                 historyGuard,
-                continuity);
+                continuity,
+                this::stopIfReverted);
         this.storedEntries = new StoredEntries(log, this);
         this.executor = new GroupExecutor(groupId);
         this.replicationPacer = new ReplicationPacer(node, executor, context.heartbeats());
@@ -250,6 +253,19 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         LogPosition lastEntry = node.getLastEntry();
         long loggedTerm = index > lastEntry.index() ? lastEntry.term() : 0;
         return new LogPosition(Math.max(loggedTerm, directory.getCommitHistory().findTerm(index)), index);
+    }
+
+    /** Leaves service if a peer proves that the machine was reverted with its memory. Returns whether it has. */
+    boolean stopIfReverted(WitnessedState witnessed) {
+        if (!incomplete && elector.getFence().lifted() && continuity.provesRevert(witnessed, node.getLastEntry())) {
+            reverted = true;
+            fail(RecoveryAction.RESTART, new IOException("a peer has seen a later state of this machine than its memory holds"));
+        }
+        return reverted;
+    }
+
+    boolean isReverted() {
+        return reverted;
     }
 
     /** Returns whether the log from {@code firstIndex} on may be replaced by entries of {@code term}, or else stops. */
@@ -472,7 +488,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             if (current != null) {
                 current.end();
             }
-            leadership = term == 0 ? null : new Leadership(context, node, term);
+            leadership = term == 0 ? null : new Leadership(context, node, term, this::stopIfReverted);
         }
         return leadership;
     }

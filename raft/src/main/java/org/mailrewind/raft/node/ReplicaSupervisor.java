@@ -327,7 +327,7 @@ final class ReplicaSupervisor<A, R> {
         attemptedAction = neededAction.get();
         try {
             Incarnation<A, R> previous = incarnation;
-            RecoveryFence fence = previous == null ? null : previous.elector.getFence();
+            RecoveryFence fence = previous == null || previous.isReverted() ? null : previous.elector.getFence();
             LogPosition lastEntry =
                     previous != null && fence != null && fence.lifted() ? previous.node.getLastEntry() : null;
             stopIncarnation();
@@ -378,6 +378,9 @@ final class ReplicaSupervisor<A, R> {
         Incarnation<A, R> current = incarnation;
         if (current != null) {
             current.stop();
+            if (current.isReverted()) {
+                continuity.recordLoss();
+            }
             finalCommit = current.findFinalCommit().orElse(null);
             incarnation = null;
             directory.closePositionFiles();

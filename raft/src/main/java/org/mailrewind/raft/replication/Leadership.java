@@ -1,5 +1,6 @@
 package org.mailrewind.raft.replication;
 
+import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class Leadership {
     private final PatchedNodeImpl node;
     private final long term;
     private final LeaderProgress progress;
+    private final Predicate<WitnessedState> stopsIfReverted;
     private final HeartbeatRequest.Group heartbeat;
     private final Map<NodeAddress, FollowerState> followers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, Long> storedIndexes = new ConcurrentHashMap<>();
@@ -73,7 +75,8 @@ public final class Leadership {
     private volatile DiskPressure quorumPressure = DiskPressure.NONE;
     private int transferTicks;
 
-    public Leadership(NodeContext context, PatchedNodeImpl node, long term) {
+    public Leadership(NodeContext context, PatchedNodeImpl node, long term, Predicate<WitnessedState> stopsIfReverted) {
+        this.stopsIfReverted = stopsIfReverted;
         this.context = context;
         this.node = node;
         this.term = term;
@@ -302,7 +305,7 @@ public final class Leadership {
     void onResponse(NodeAddress peer, long round, HeartbeatResponse.Group response, HeartbeatResponse nodeState) {
         if (response.getTerm() > term && node.getTerm() == term) {
             stepDown(peer + " has seen a later term");
-        } else if (response.getAcknowledged()) {
+        } else if (response.getAcknowledged() && !stopsIfReverted.test(response.getLeaderState())) {
             if (!response.getFenced()) {
                 recordStoredIndex(peer, response.getStoredIndex());
                 recordedTimesMs.put(peer, nodeState.getRecordedTimeMs());

@@ -47,6 +47,7 @@ public final class RuntimeRecord implements Closeable {
 
     private final @Nullable Path root;
     private final String nodeName;
+    private final RecordedTimes recordedTimes = new RecordedTimes();
     private @Nullable Path directory;
     private @Nullable PositionFile positionFile;
     private @Nullable SyncedPosition position;
@@ -201,6 +202,7 @@ public final class RuntimeRecord implements Closeable {
                     .putLong(timeMs)
                     .putLong(System.nanoTime())
                     .array());
+            recordedTimes.addTime(timeMs);
             recordedTimeMs = timeMs;
         }
     }
@@ -208,6 +210,11 @@ public final class RuntimeRecord implements Closeable {
     /** Returns the time that the record holds. A peer that has seen a later one proves that the record was restored. */
     public long getRecordedTimeMs() {
         return recordedTimeMs;
+    }
+
+    /** See {@link RecordedTimes#isUnrecorded}. */
+    public boolean isUnrecordedTime(long timeMs) {
+        return recordedTimes.isUnrecorded(timeMs);
     }
 
     /**

@@ -1,5 +1,7 @@
 package org.mailrewind.raft.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.proto.WitnessedState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.node.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.node.TestCluster.waitUntil;
@@ -143,6 +145,35 @@ class RestoredDiskTest {
 
         first.group.forceRecover().join();
         cluster.waitForValues("old");
+    }
+
+    /** A test cannot revert a process, so a probe brings the evidence that a lagging peer would have. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningReplicaWaitsForEveryVoterIfAPeerHasSeenItsFuture(boolean isIndexWitnessed) throws IOException {
+        startCluster(3);
+        first.kill();
+        cluster.append("new");
+        cluster.waitForValues("old", "new");
+        cluster.waitForMarkerRemoval();
+        WitnessedState.Builder future = isIndexWitnessed
+                ? WitnessedState.newBuilder().setStoredIndex(1000)
+                : WitnessedState.newBuilder().setRecordedTimeMs(System.currentTimeMillis() + 3_600_000);
+
+        try (RpcClient client = cluster.network.newClient(first.address)) {
+            ProbeRequest probe = ProbeRequest.newBuilder()
+                    .setGroupId(TestCluster.GROUP)
+                    .setSender(third.address.toString())
+                    .setReceiverState(future.setTerm(third.group.getTerm()))
+                    .build();
+            client.call(second.address, LibraryProtocol.PROBE, probe, Duration.ofSeconds(30)).join();
+        }
+
+        waitUntil("the fence", () -> second.group.getStatus().awaitedVoters().equals(List.of(first.address)));
+        assertNoLeader(List.of(second, third));
+        first.start();
+        cluster.append("later");
+        cluster.waitForValues("old", "new", "later");
     }
 
     @Test
