@@ -15,5 +15,5 @@ nodes at once. Only a relayed answer without a direct one selects a relay: a lea
 switch takes about 1 s. The transport's own timeout was too late, since a connection that must first be opened fails only after 2 s.
 Pending calls are sent again, which their request ids make safe. A relay calls directly, so there is at most one extra hop.
 
-**Limit.** Heartbeats are not relayed. A front-end that cannot reach the coordinator's leader still reports to the other replicas, but
+**Limit**, [until 0.5.0](../bugs/quorum-5-quorum-9-cut-links.md). Heartbeats are not relayed. A front-end that cannot reach the coordinator's leader still reports to the other replicas, but
 learns neither that it is slow nor that an undo is active, so it does not defer large mail during one.

@@ -48,7 +48,7 @@ public final class AdminServer implements Protocol {
         allowHelpdeskRoutes();
         new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
         new ClusterRoutes(backend, agent).register(router);
-        new RecoveryRoutes(backend, agent.getRpcClient()).register(router);
+        new RecoveryRoutes(backend, agent.getRpcClient(), agent.getIdempotentClient()).register(router);
         new BackupRoutes(backend, agent, backup).register(router);
         new MailboxRoutes(backend).register(router);
         new MigrationRoutes(backend).register(router);

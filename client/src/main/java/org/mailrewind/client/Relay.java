@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.util.stream.Stream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
@@ -56,10 +57,10 @@ final class Relay {
     }
 
     /** Relays calls to the nodes that satisfy {@code isStorageNode}. {@code rpc} must call them directly, so no call loops. */
-    static void registerMethod(RpcServer server, RpcClient rpc, Predicate<NodeAddress> isStorageNode) {
+    static void registerMethod(RpcServer server, RpcClient rpc, Predicate<NodeAddress> isStorageNode, List<RpcMethod<?, ?>> otherMethods) {
         server.register(RELAY, request -> {
             NodeAddress target = NodeAddress.parse(request.getTarget());
-            return RELAYED_METHODS.stream()
+            return Stream.concat(RELAYED_METHODS.stream(), otherMethods.stream())
                     .filter(method -> method.name().equals(request.getMethod()) && isStorageNode.test(target))
                     .findFirst()
                     .map(method -> callTarget(rpc, target, method, request))

@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.util.Objects;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ final class RelayingRpcClient implements RpcClient {
             ShardMethods.GET_SHARD_MAP.withTrafficClass(TrafficClass.CONTROL);
     private static final GetShardMap PING_REQUEST =
             GetShardMap.newBuilder().setKnownEpoch(Long.MAX_VALUE).build();
+    private static final GetShardMap LARGE_PING_REQUEST = PING_REQUEST.toBuilder().setPadding(RpcClient.PATH_TEST_PADDING).build();
+    private static final Duration SUSPECT_DELAY = Duration.ofMillis(300);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int MAX_CANDIDATE_COUNT = 4;
@@ -40,7 +43,7 @@ final class RelayingRpcClient implements RpcClient {
     private final RpcClient rpc;
     private final Consumer<NodeAddress> onRelayChange;
     private final Map<NodeAddress, NodeAddress> relaysByTarget = new ConcurrentHashMap<>();
-    private final Set<NodeAddress> checkedTargets = ConcurrentHashMap.newKeySet();
+    private final Map<NodeAddress, CompletableFuture<Void>> checksByTarget = new ConcurrentHashMap<>();
     private volatile List<NodeAddress> nodes = List.of();
 
     /** {@code onRelayChange} gets each target whose earlier calls took a path that has failed. */
@@ -75,22 +78,55 @@ final class RelayingRpcClient implements RpcClient {
         relaysByTarget.keySet().forEach(this::checkLink);
     }
 
-    /** Chooses the path to {@code target} again, unless that has just been done. */
-    void checkLink(NodeAddress target) {
-        if (checkedTargets.add(target)) {
-            pingDirectly(target)
-                    .thenCompose(hasAnswered -> hasAnswered
-                            ? CompletableFuture.completedFuture(Optional.<NodeAddress>empty())
-                            : findRelay(target))
-                    .thenAccept(relay -> setRelay(target, relay))
-                    .whenComplete((_, _) -> CompletableFuture.delayedExecutor(
-                                    CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-                            .execute(() -> checkedTargets.remove(target)));
+    /** Chooses the path to {@code target} again, unless that has just been done. Completes when it is chosen. */
+    CompletableFuture<Void> checkLink(NodeAddress target) {
+        CompletableFuture<Void> check = new CompletableFuture<>();
+        CompletableFuture<Void> recentCheck = checksByTarget.putIfAbsent(target, check);
+        if (recentCheck != null) {
+            return recentCheck;
         }
+        pingDirectly(target)
+                .thenCompose(hasAnswered -> hasAnswered
+                        ? CompletableFuture.completedFuture(Optional.<NodeAddress>empty())
+                        : findRelay(target))
+                .thenAccept(relay -> setRelay(target, relay))
+                .whenComplete((_, _) -> {
+                    check.complete(null);
+                    CompletableFuture.delayedExecutor(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                            .execute(() -> checksByTarget.remove(target));
+                });
+        return check;
+    }
+
+    /** Like {@link #call}, but checks the link of a call that is slow or fails, and repeats it on a new path. */
+    <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callIdempotent(
+            NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        NodeAddress firstRelay = relaysByTarget.get(address);
+        CompletableFuture<R> first = call(address, method, request, timeout);
+        CompletableFuture<R> result = new CompletableFuture<>();
+        first.thenAccept(result::complete);
+        first.handle((_, failure) -> RpcException.findPeerState(failure) == RpcException.PeerState.SILENT)
+                .completeOnTimeout(true, SUSPECT_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(isSuspect -> isSuspect ? checkLink(address) : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> {
+                    Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+                    return result.isDone() || !remaining.isPositive() || Objects.equals(firstRelay, relaysByTarget.get(address))
+                            ? first
+                            : call(address, method, request, remaining).exceptionallyCompose(_ -> first);
+                })
+                .whenComplete((response, failure) -> {
+                    if (failure == null) {
+                        result.complete(response);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+        return result;
     }
 
     private CompletableFuture<Boolean> pingDirectly(NodeAddress target) {
-        return rpc.call(target, PING, PING_REQUEST, PING_TIMEOUT)
+        return rpc.call(target, PING.withTrafficClass(TrafficClass.PATH_TEST), LARGE_PING_REQUEST, PING_TIMEOUT)
                 .handle((_, failure) -> switch (RpcException.findPeerState(failure)) {
                     case STOPPED, SILENT -> false;
                     case REJECTING, UNKNOWN -> true;

@@ -1,5 +1,7 @@
 package org.mailrewind.client;
 
+import org.mailrewind.rpc.RpcMethod;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -150,9 +152,28 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         return renewalWitness;
     }
 
-    /** Lets other nodes send their requests to storage nodes through {@code server}. */
-    public void registerRelay(RpcServer server) {
-        Relay.registerMethod(server, directRpc, rpc::isStorageNode);
+    /** Lets other nodes send their requests, and {@code otherMethods}, to storage nodes through {@code server}. */
+    public void registerRelay(RpcServer server, RpcMethod<?, ?>... otherMethods) {
+        Relay.registerMethod(server, directRpc, rpc::isStorageNode, List.of(otherMethods));
+    }
+
+    /** Returns a client that routes around a failed link to a storage node. It may send a request twice. */
+    public RpcClient getIdempotentClient() {
+        return new RpcClient() {
+            @Override
+            public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+                    NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                return rpc.callIdempotent(address, method, request, timeout);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    /** Tests the direct path to {@code node}, in the background. See {@link #listRelayedNodes}. */
+    public void checkLink(NodeAddress node) {
+        var _ = rpc.checkLink(node);
     }
 
     /** Returns the storage nodes that this node reaches only through another one. */

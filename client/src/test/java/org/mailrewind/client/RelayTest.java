@@ -1,5 +1,8 @@
 package org.mailrewind.client;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -95,6 +98,39 @@ class RelayTest {
         while (!frontend.listRelayedNodes().isEmpty()) {
             Thread.sleep(10);
         }
+    }
+
+    @Test
+    void idempotentCallIsRepeatedThroughARelay() {
+        network.dropRequests(FRONTEND, LEADER, 0);
+
+        assertThat(callUntilAnswered()).isNotNull();
+        assertThat(frontend.listRelayedNodes()).containsExactly(LEADER);
+    }
+
+    private ControlResponse callUntilAnswered() {
+        // A ping can time out on a busy machine.
+        return Stream.generate(() -> frontend.getIdempotentClient()
+                        .call(LEADER, ShardMethods.CONTROL, ControlRequest.getDefaultInstance(), TIMEOUT)
+                        .exceptionallyCompose(_ -> new CompletableFuture<ControlResponse>()
+                                .completeOnTimeout(null, 300, TimeUnit.MILLISECONDS))
+                        .join())
+                .limit(50)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Test
+    @Timeout(60)
+    void linkThatDropsOnlyLargeRequestsGetsARelay() throws InterruptedException {
+        network.dropRequests(FRONTEND, LEADER, 1400);
+
+        while (frontend.listRelayedNodes().isEmpty()) {
+            frontend.checkLink(LEADER);
+            Thread.sleep(10);
+        }
+        assertThat(frontend.listRelayedNodes()).containsExactly(LEADER);
     }
 
     @Test

@@ -65,7 +65,7 @@ final class PeerLink {
         this.trafficClass = trafficClass;
         this.eventLoop = eventLoop;
         this.maxSilentTicks = switch (trafficClass) {
-            case CONTROL, DEFAULT -> MAX_SILENT_TICKS;
+            case CONTROL, DEFAULT, PATH_TEST -> MAX_SILENT_TICKS;
             case REPLICATION, BULK -> MAX_SILENT_TICKS_OF_TRANSFERS;
         };
         this.submissions = new BatchingQueue<>(eventLoop, this::start, this::flush);

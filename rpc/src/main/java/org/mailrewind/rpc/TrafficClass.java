@@ -9,5 +9,7 @@ public enum TrafficClass {
     /** Ordinary requests. */
     DEFAULT,
     /** Large transfers, such as checkpoint files and message bodies. */
-    BULK
+    BULK,
+    /** Tests of a network path. A large packet that the path drops blocks every later message of its connection. */
+    PATH_TEST
 }

@@ -21,7 +21,7 @@ public final class InMemoryNetwork {
 
     private final Map<NodeAddress, Server> servers = new ConcurrentHashMap<>();
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
-    private final Map<NodeAddress, Integer> maxRequestBytes = new ConcurrentHashMap<>();
+    private final Map<Direction, Integer> maxRequestBytes = new ConcurrentHashMap<>();
     private final Set<NodeAddress> isolatedNodes = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, Consumer<NodeAddress>> disconnectListeners = new ConcurrentHashMap<>();
     private final Executor deliveryExecutor;
@@ -62,8 +62,13 @@ public final class InMemoryNetwork {
     }
 
     /** Fails the requests of {@code source} that have {@code sizeBytes} or more, like a peer that has become silent. */
+    public void dropRequests(NodeAddress source, NodeAddress target, int sizeBytes) {
+        maxRequestBytes.put(new Direction(source, target), sizeBytes - 1);
+    }
+
+    /** Acts on the requests to every present server. */
     public void dropRequests(NodeAddress source, int sizeBytes) {
-        maxRequestBytes.put(source, sizeBytes - 1);
+        servers.keySet().forEach(target -> dropRequests(source, target, sizeBytes));
     }
 
     /** Tells the clients that {@code address} can reach that their connection to it has ended. */
@@ -171,7 +176,7 @@ public final class InMemoryNetwork {
                             result,
                             closed ? Reason.UNREACHABLE : Reason.REFUSED,
                             "no connection from " + source + " to " + address);
-                } else if (serialized.size() > maxRequestBytes.getOrDefault(source, Integer.MAX_VALUE)) {
+                } else if (serialized.size() > maxRequestBytes.getOrDefault(new Direction(source, address), Integer.MAX_VALUE)) {
                     fail(result, Reason.UNREACHABLE, address + " does not respond");
                 } else {
                     server.serve(source, method, serialized, result);

@@ -1,5 +1,6 @@
 package org.mailrewind.server;
 
+import org.mailrewind.coordinator.node.NodeMethods;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.net.URI;
@@ -77,7 +78,7 @@ final class StorageNode {
         RpcServer rpcServer = context.register(
                 transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
         ShardClient shardClient = context.createShardClient(transport);
-        shardClient.registerRelay(rpcServer);
+        shardClient.registerRelay(rpcServer, NodeMethods.HEARTBEAT, NodeMethods.GET_STATUS, NodeMethods.COORDINATOR);
         RaftNode raft = context.register(
                 JRaftNode.open(createRaftSettings(configuration), rpcServer, transport.getClient(), context.registry));
         ClusterClock clock =

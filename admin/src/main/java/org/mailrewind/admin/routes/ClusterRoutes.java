@@ -38,7 +38,7 @@ public record ClusterRoutes(Backend backend, StorageAgent agent) {
     }
 
     private ClusterSurvey takeSurvey() {
-        return ClusterSurvey.take(agent.getRpcClient(), backend.getTopology(), backend::getTimeMs);
+        return ClusterSurvey.take(agent.getIdempotentClient(), backend.getTopology(), backend::getTimeMs);
     }
 
     private JsonNode initializeCluster(Request request) throws InterruptedException {

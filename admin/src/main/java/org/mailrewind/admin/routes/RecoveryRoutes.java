@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The two ways to restart groups without a leader: from an intact majority, or by force from one replica. */
-public record RecoveryRoutes(Backend backend, RpcClient rpc) {
+public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempotentRpc) {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
     private static final String COORDINATOR_NAME = "coordinator";
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
@@ -63,7 +63,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc) {
     }
 
     private ClusterSurvey takeSurvey() {
-        return ClusterSurvey.take(rpc, backend.getTopology(), backend::getTimeMs);
+        return ClusterSurvey.take(idempotentRpc, backend.getTopology(), backend::getTimeMs);
     }
 
     private static List<Integer> listLeaderlessGroups(ClusterSurvey survey) {

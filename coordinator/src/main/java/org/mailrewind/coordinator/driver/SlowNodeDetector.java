@@ -153,6 +153,7 @@ final class SlowNodeDetector {
 
     private void onOutlier(NodeState node, String cause, int outlierCount, long nowMs) {
         if (slowNodes.containsKey(node.key)) {
+            node.cause = cause;
             // Healthy nodes have isolated outliers too.
             if (outlierCount > 1) {
                 node.restartProbation(nowMs);

@@ -88,6 +88,8 @@ public final class StorageAgent implements AutoCloseable {
     private final ReadProbe readProbe;
     private final RaftNode raft;
     private final DelayMeter delayMeter;
+    private final LinkMonitor linkMonitor;
+    private final RpcClient idempotentRpc;
     private final SlowNodes slowNodes;
     private final TopologyStore topologyStore;
     private final NodeIdentity identity;
@@ -128,6 +130,8 @@ public final class StorageAgent implements AutoCloseable {
         this.raft = raft;
         this.slowNodes = slowNodes;
         delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
+        linkMonitor = new LinkMonitor(shardClient);
+        idempotentRpc = shardClient.getIdempotentClient();
         coordinatorThread = new ThreadScheduler("coordinator", clock);
         unfinishedRestore = new UnfinishedRestore(options.directory());
         topologyStore = new TopologyStore(options.directory(), raft.getAddress(), topology -> {
@@ -136,7 +140,10 @@ public final class StorageAgent implements AutoCloseable {
             shardClient.updateShardMap(shardMap);
             Topologies.findByAddress(topology, raft.getAddress().toString())
                     .map(node -> Topologies.listAddresses(topology, Topologies.listPeers(topology, node.getId())))
-                    .ifPresent(delayMeter::setPeers);
+                    .ifPresent(peers -> {
+                        delayMeter.setPeers(peers);
+                        linkMonitor.setPeers(peers);
+                    });
         });
         installationCheck = new InstallationCheck(rpc, raft.getAddress());
         identity = new NodeIdentity(options.directory(), raft.getAddress());
@@ -148,7 +155,7 @@ public final class StorageAgent implements AutoCloseable {
                 discovery,
                 topologyStore,
                 () -> Duration.ofMillis(clockThread.getMonotonicMs() - startedMs));
-        coordinatorClient = new CoordinatorClient(rpc, topologyStore::get);
+        coordinatorClient = new CoordinatorClient(idempotentRpc, topologyStore::get);
         groupHost = new GroupHost(
                 shards,
                 raft,
@@ -207,6 +214,7 @@ public final class StorageAgent implements AutoCloseable {
         discoveryThread.repeat(
                 NodeMethods.HEARTBEAT_INTERVAL_MS, () -> discovery.offerTopology(raft.getAddress(), getTopology()));
         delayMeter.start();
+        delayThread.repeat(LinkMonitor.INTERVAL_MS, linkMonitor::checkNextLink);
         readProbeThread.repeat(ReadProbe.INTERVAL_MS, readProbe::measureRead);
     }
 
@@ -282,6 +290,11 @@ public final class StorageAgent implements AutoCloseable {
 
     public ClusterClock getClock() {
         return clock;
+    }
+
+    /** See {@link ShardClient#getIdempotentClient}. */
+    public RpcClient getIdempotentClient() {
+        return idempotentRpc;
     }
 
     public RpcClient getRpcClient() {
@@ -479,6 +492,7 @@ public final class StorageAgent implements AutoCloseable {
                 .toList();
         return NodeReports.startReport(description, topology, slowNodes, heartbeatThread.getTimeMs())
                 .addAllReplicas(replicas)
+                .addAllRelayedNodes(linkMonitor.listUnreachableNodes())
                 .addAllUndeletedShards(reconciler.listUndeletedShards())
                 .setDiskShortage(raft.findDiskShortage().orElse(""))
                 .setLacksDownloadSpace(raft.lacksDownloadSpace())
