@@ -268,6 +268,8 @@ class ReplicatedShardTest {
         }
         for (Node node : damagedNodes) {
             RaftGroup<?, ?> group = getGroup(node, 0);
+            // A damaged body alone leaves a replica in service.
+            group.reportCorruption(new IOException("other damage"));
             waitUntil(() -> group.findFailure().orElse("").contains("the damaged data is kept"));
         }
 

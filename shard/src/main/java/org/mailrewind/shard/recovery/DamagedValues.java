@@ -1,5 +1,6 @@
 package org.mailrewind.shard.recovery;
 
+import org.mailrewind.raft.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -223,9 +224,14 @@ public final class DamagedValues implements AutoCloseable {
         return switch (outcome) {
             case REPAIRED, DAMAGED_ON_PEERS -> true;
             case ABSENT_ON_PEERS, UNKNOWN -> false;
-            case PEER_SILENT ->
+            case PEER_SILENT -> {
+                // A replica that is out of service must report the damage, or no forced recovery could salvage it.
+                if (replica.getGroup().getStatus().role() == GroupStatus.Role.RECOVERING) {
+                    yield false;
+                }
                 throw new StorageException(
                         StorageException.Kind.IO, "no peer that answers has the damaged " + pointer, null);
+            }
         };
     }
 
