@@ -48,8 +48,14 @@ def reproduce(options) -> str | None:
                 invert_bytes(path, offset)
         cluster.start_node("storage1")
         wait_until_listening(cluster, "storage1")
-        wait_until(lambda: any("damage" in problem for problem in get_status(cluster)["problems"]), 90, "the report of the damage")
-        force_recovery(cluster)
+
+        def is_out_of_service() -> bool:
+            return any("damaged data is kept" in problem for problem in get_status(cluster)["problems"])
+
+        # From feature level 5, the shard logs the placeholder by itself.
+        wait_until(lambda: is_out_of_service() or any(data_directory.glob("shards/kept/*/lost-emails.txt")), 90, "the report of the damage")
+        if is_out_of_service():
+            force_recovery(cluster)
         emails = {address: wait_until(lambda: read_first_email(cluster, address), 60, "a fetch", 1) for address in ADDRESSES}
         damaged = [address for address in ADDRESSES if b"[Lost to disk damage]" in emails[address]]
         listed = [line for path in data_directory.rglob("lost-emails.txt") for line in path.read_text().splitlines()]

@@ -156,7 +156,8 @@ public final class DamagedValues implements AutoCloseable {
                 outcome == Outcome.DAMAGED_ON_PEERS || (outcome == Outcome.ABSENT_ON_PEERS && replica.isLeading());
         if (!repairer.isDamagedInCheckpoint(pointer)) {
             boolean mayPeerSupply = outcome == Outcome.PEER_SILENT || outcome == Outcome.ABSENT_ON_PEERS;
-            if (isLostOnPeers || attempt >= (mayPeerSupply ? MAX_ATTEMPTS_BEFORE_REBUILD : 1)) {
+            boolean isLeaderless = replica.getGroup().getLeader().isEmpty();
+            if (isLostOnPeers || isLeaderless || attempt >= (mayPeerSupply ? MAX_ATTEMPTS_BEFORE_REBUILD : 1)) {
                 rebuildReplica.accept(damage);
                 return true;
             }
