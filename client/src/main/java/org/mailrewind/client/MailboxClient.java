@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -25,6 +26,16 @@ public interface MailboxClient {
      * UnavailableException}, so a response never has a {@code failure}.
      */
     CompletableFuture<MailboxResponse> call(MailboxRequest request);
+
+    /** Like {@link #call}, but no retry and no wait for an answer lasts beyond {@code timeout}. */
+    default CompletableFuture<MailboxResponse> callWithin(MailboxRequest request, Duration timeout) {
+        return call(request);
+    }
+
+    /** Returns for how long a caller of this client may wait for something else, if it would like {@code timeout}. */
+    default Duration limitTimeout(Duration timeout) {
+        return timeout;
+    }
 
     /**
      * Like {@link #call}, for a read whose response counts as in flight until {@code responseConsumed} completes. Reads

@@ -1,5 +1,6 @@
 package org.mailrewind.client;
 
+import java.util.Collections;
 import org.mailrewind.rpc.RpcMethod;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Message;
@@ -193,9 +194,19 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     @Override
     public CompletableFuture<MailboxResponse> callPaced(
             MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
+        return startCall(request, responseConsumed, getAnswerTimeout(request));
+    }
+
+    @Override
+    public CompletableFuture<MailboxResponse> callWithin(MailboxRequest request, Duration timeout) {
+        return startCall(request, null, Collections.min(List.of(timeout, getAnswerTimeout(request))));
+    }
+
+    private CompletableFuture<MailboxResponse> startCall(
+            MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed, Duration answerTimeout) {
         return OperationType.of(request) == OperationType.WRITE
-                ? sendRestricted(request, featureLevel, restricted -> sendRequest(restricted, responseConsumed))
-                : sendRequest(request, responseConsumed);
+                ? sendRestricted(request, featureLevel, restricted -> sendRequest(restricted, responseConsumed, answerTimeout))
+                : sendRequest(request, responseConsumed, answerTimeout);
     }
 
     /** A leader of release 0.1.0 would log a later field, and one of release 0.2.0 would refuse the request. */
@@ -210,7 +221,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     }
 
     private CompletableFuture<MailboxResponse> sendRequest(
-            MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed) {
+            MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed, Duration answerTimeout) {
         List<ShardRoute> knownRoutes = routes;
         if (knownRoutes.isEmpty()) {
             return failWithoutShardMap();
@@ -237,8 +248,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 response -> response.hasFailure() ? response.getFailure() : null,
                 requestId.getSequence(),
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
-                start + MAILBOX_TIMEOUT.toNanos());
-        call.answerDeadlineNanos = start + getAnswerTimeout(request).toNanos();
+                start + Math.min(MAILBOX_TIMEOUT.toNanos(), answerTimeout.toNanos()));
+        call.answerDeadlineNanos = start + answerTimeout.toNanos();
         if (request.hasCompleteDelivery() || request.hasPublishCopy()) {
             call.resolutionDeadlineNanos = start + COMPLETION_TIMEOUT.toNanos();
         } else if (UnstagedCopies.isPage(request)) {

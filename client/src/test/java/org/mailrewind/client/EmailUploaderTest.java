@@ -1,5 +1,9 @@
 package org.mailrewind.client;
 
+import org.mailrewind.client.proto.DeliverEmail;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -35,10 +39,39 @@ class EmailUploaderTest {
 
         if (isUndoActive) {
             assertThat(upload.exceptionNow()).isInstanceOf(UnavailableException.class);
-            assertThat(nowNanos.get()).isLessThan(2 * UploadDeadline.TIMEOUT.toNanos());
+            assertThat(nowNanos.get()).isLessThanOrEqualTo(UploadDeadline.TIMEOUT.toNanos());
         } else {
             assertThat(upload).isCompleted();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, ''", "400, PT1.2S"})
+    void storingCommandGetsTheRemainingTimeOrIsRefused(long chunkMs, String expectedTimeout) {
+        AtomicLong nowNanos = new AtomicLong();
+        StringBuilder storeTimeout = new StringBuilder();
+        MailboxClient slowClient = new MailboxClient() {
+            @Override
+            public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
+                throw new AssertionError("a call has no deadline");
+            }
+
+            @Override
+            public CompletableFuture<MailboxResponse> callWithin(MailboxRequest request, Duration timeout) {
+                nowNanos.addAndGet(Duration.ofMillis(chunkMs).toNanos());
+                storeTimeout.append(request.hasDeliver() ? timeout : "");
+                return CompletableFuture.completedFuture(MailboxResponse.getDefaultInstance());
+            }
+        };
+        MailboxClient client = new UploadDeadline(slowClient, () -> true, nowNanos::get);
+        EmailContent content = EmailUploader.upload(client, "a@example.org", ByteBuffer.allocate(300_000)).join();
+
+        CompletableFuture<MailboxResponse> stored = client.call(MailboxRequest.newBuilder()
+                .setDeliver(DeliverEmail.newBuilder().setContent(content))
+                .build());
+
+        assertThat(storeTimeout).hasToString(expectedTimeout);
+        assertThat(stored.isCompletedExceptionally()).isEqualTo(expectedTimeout.isEmpty());
     }
 
     @ParameterizedTest

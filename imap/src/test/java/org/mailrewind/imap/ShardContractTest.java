@@ -48,6 +48,7 @@ class ShardContractTest {
 
     @AfterEach
     void removeFault() {
+        SERVER.isUndoActive = false;
         SERVER.failRequests(_ -> false, new IllegalStateException());
     }
 
@@ -198,6 +199,18 @@ class ShardContractTest {
         SERVER.failRequests(_ -> true, new UnavailableException("timeout", false));
         client.sendLine("t " + command);
         assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]").hasLineCount(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STORE 1 +FLAGS \\Seen", "CREATE Work", "APPEND INBOX {1+}\r\nx"})
+    void writeDuringAnUndoIsRefusedUnlessItMayHaveApplied(String command) throws IOException {
+        SERVER.isUndoActive = true;
+        SERVER.failRequests(_ -> true, new UnavailableException("an undo is repairing the mailbox", false));
+        assertThat(client.exchange(command).getLast()).startsWith("t NO [UNAVAILABLE]");
+
+        SERVER.failRequests(_ -> true, new UnavailableException("timeout", true));
+        client.sendLine("t " + command);
+        assertThat(client.readRemaining()).startsWith("* BYE [UNAVAILABLE]");
     }
 
     @Test

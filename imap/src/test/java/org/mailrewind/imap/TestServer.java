@@ -60,6 +60,11 @@ final class TestServer implements AutoCloseable {
         public FeatureLevel getFeatureLevel() {
             return clientFeatureLevel;
         }
+
+        @Override
+        public boolean isUndoActive() {
+            return isUndoActive;
+        }
     }
 
     private final Path directory = Files.newTemporaryFolder().toPath();
@@ -71,6 +76,7 @@ final class TestServer implements AutoCloseable {
     private final EmbeddedShard shards;
     private final Listener listener;
     private volatile FeatureLevel clientFeatureLevel = FeatureLevel.LATEST;
+    volatile boolean isUndoActive;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
     TestServer() {

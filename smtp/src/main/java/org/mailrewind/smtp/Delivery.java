@@ -232,7 +232,7 @@ final class Delivery {
         return uploadContent(copy)
                 .thenCompose(uploaded -> {
                     copy.outcome = DeliveryOutcome.UNKNOWN;
-                    return server.client()
+                    return (uploaded.hasUploadId() ? uploadClient : server.client())
                             .call(createRequest(copy)
                                     .setDeliver(deliver.setContent(uploaded))
                                     .build());

@@ -65,11 +65,8 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
             if (!isSpooled) {
                 throw ImapException.no("[UNAVAILABLE] No space to receive the email; try again later");
             }
-            EmailContent content = session.getMailbox().uploadEmail(spool.getBytes());
             // While the request waits for its shard, the spool's reservation stands for a small email's inline copy.
-            placed = session.getMailbox()
-                    .write(MailboxRequest.newBuilder()
-                            .setAppend(request.toBuilder().setContent(content)))
+            placed = session.getMailbox().appendEmail(request, spool.getBytes())
                     .getPlaced();
         }
         return "[APPENDUID " + Integer.toUnsignedString(placed.getUidValidity()) + " "

@@ -21,6 +21,9 @@ final class AtomicCopy {
     /** No attempt starts after this time. */
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
+    /** Leaves the last attempt a quarter of the time in which a write must be answered during an undo. */
+    private static final Duration START_TIMEOUT_DURING_UNDO = Duration.ofMillis(1500);
+
     private static final long RETRY_DELAY_MS = 25;
     private static final int MAX_BACKOFF_SHIFT = 6;
     private static final long MIN_SKIPPED_UID_COUNT = 1 << 12;
@@ -29,7 +32,7 @@ final class AtomicCopy {
     private final MailboxAccess mailbox;
     private final Selection selection;
     private final TransferMessages.Builder transfer;
-    private final long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    private final long startNanos = System.nanoTime();
 
     AtomicCopy(MailboxAccess mailbox, Selection selection, String destination) {
         this.mailbox = mailbox;
@@ -115,7 +118,8 @@ final class AtomicCopy {
     }
 
     private void waitBeforeRetry(long delayMs) {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        Duration timeout = mailbox.isUndoActive() ? START_TIMEOUT_DURING_UNDO : START_TIMEOUT;
+        if (Duration.ofNanos(System.nanoTime() - startNanos).plusMillis(delayMs).compareTo(timeout) > 0) {
             throw ImapException.no("[INUSE] Other large changes of the mailbox are in progress; nothing was copied");
         }
         MailboxAccess.awaitResult(new CompletableFuture<>().completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS));

@@ -1,5 +1,7 @@
 package org.mailrewind.imap.session;
 
+import org.mailrewind.client.proto.AppendEmail;
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -122,20 +124,28 @@ public final class MailboxAccess {
 
     /** Executes a read, and receives the selected folder's changes with it. */
     public MailboxResponse read(MailboxRequest.Builder request) {
-        MailboxResponse response = callWithSync(request);
+        MailboxResponse response = callWithSync(request, () -> call(request));
         receiveRemainingChanges();
         return response;
     }
 
     /** Executes a write, and receives the selected folder's changes with it. It is durable on return. */
     public MailboxResponse write(MailboxRequest.Builder request) {
+        return write(request, () -> call(request));
+    }
+
+    private MailboxResponse write(MailboxRequest.Builder request, Supplier<MailboxResponse> sendRequest) {
         boolean hadWritten = mayHaveWritten;
         mayHaveWritten = true;
         MailboxResponse response;
         try {
-            response = callWithSync(request);
+            response = callWithSync(request, sendRequest);
         } catch (RefusedException e) {
             mayHaveWritten = hadWritten || e.getCode() == FailureCode.FAILURE_CODE_INTERNAL;
+            throw e;
+        } catch (UnavailableException e) {
+            mayHaveWritten = hadWritten || e.isOutcomeUnknown();
+            recordFailureBeforeWrite();
             throw e;
         }
         // A page of a COPY has no visible effect before its publication.
@@ -199,9 +209,17 @@ public final class MailboxAccess {
         try {
             reads.run();
         } catch (UnavailableException e) {
-            mayHaveWritten = true;
+            recordFailureBeforeWrite();
             throw e;
         }
+    }
+
+    /**
+     * Some clients drop a queued action after NO, so an outage ends the connection although nothing has applied. An undo's
+     * refusals are brief and frequent, and get NO.
+     */
+    private void recordFailureBeforeWrite() {
+        mayHaveWritten |= !client.isUndoActive();
     }
 
     public static boolean fitsOneRequest(UidSet uids) {
@@ -231,16 +249,23 @@ public final class MailboxAccess {
         return bytes;
     }
 
-    /** Stages an email for APPEND. Nothing becomes visible, but a timeout is that of a write. */
-    public EmailContent uploadEmail(ByteBuffer email) {
+    /** Uploads {@code email} unless it is small, and stores it with {@code request}. See {@link #write}. */
+    public MailboxResponse appendEmail(AppendEmail request, ByteBuffer email) {
+        MailboxClient uploadClient = new UploadDeadline(new SessionClient(), client::isUndoActive);
+        EmailContent content;
         try {
-            MailboxClient uploadClient =
-                    new UploadDeadline(request -> startCall(request.toBuilder()), client::isUndoActive);
-            return awaitResult(EmailUploader.upload(uploadClient, login.getAddress(), email));
+            content = awaitResult(EmailUploader.upload(uploadClient, login.getAddress(), email));
         } catch (UnavailableException e) {
-            mayHaveWritten = true;
+            recordFailureBeforeWrite();
             throw e;
         }
+        MailboxRequest.Builder append = MailboxRequest.newBuilder().setAppend(request.toBuilder().setContent(content));
+        return content.hasUploadId() ? write(append, () -> awaitResult(uploadClient.call(append.build()))) : write(append);
+    }
+
+    /** Whether a write must be answered or refused within {@link ShardClient#MAILBOX_TIMEOUT}. */
+    public boolean isUndoActive() {
+        return client.isUndoActive();
     }
 
     CompletableFuture<MailboxResponse> watch(Watch watch) {
@@ -279,12 +304,13 @@ public final class MailboxAccess {
         return (batch.isEmpty() ? UidSet.MAX_UID : batch.getLast(batch.getRangeCount() - 1)) + 1;
     }
 
-    private MailboxResponse callWithSync(MailboxRequest.Builder request) {
+    private MailboxResponse callWithSync(MailboxRequest.Builder request, Supplier<MailboxResponse> sendRequest) {
         SelectedFolder folder = session.findSelectedFolder();
         if (folder == null) {
-            return call(request);
+            return sendRequest.get();
         }
-        MailboxResponse response = call(request.setSync(folder.getPending().beginRequest()));
+        request.setSync(folder.getPending().beginRequest());
+        MailboxResponse response = sendRequest.get();
         if (response.hasChanges()) {
             folder.getPending().addPage(response.getChanges());
             synchronizedFolder = true;
@@ -304,14 +330,31 @@ public final class MailboxAccess {
     }
 
     CompletableFuture<MailboxResponse> startCall(MailboxRequest.Builder request) {
-        sentRequest = true;
-        login.renewProofIfDue(System.nanoTime());
-        MailboxRequest addressed = request.setAddress(login.getAddress())
-                .setLoginEpoch(login.getEpoch())
-                .setClientAddress(clientAddress)
-                .build();
+        MailboxRequest addressed = addressRequest(request);
         return addressed.hasFetchMessages() || addressed.hasReadEmail()
                 ? client.callPaced(addressed, session.getResources().getPages().beginRequest())
                 : client.call(addressed);
+    }
+
+    private MailboxRequest addressRequest(MailboxRequest.Builder request) {
+        sentRequest = true;
+        login.renewProofIfDue(System.nanoTime());
+        return request.setAddress(login.getAddress())
+                .setLoginEpoch(login.getEpoch())
+                .setClientAddress(clientAddress)
+                .build();
+    }
+
+    /** Sends requests as this session's user. */
+    private final class SessionClient implements MailboxClient {
+        @Override
+        public CompletableFuture<MailboxResponse> call(MailboxRequest request) {
+            return startCall(request.toBuilder());
+        }
+
+        @Override
+        public CompletableFuture<MailboxResponse> callWithin(MailboxRequest request, Duration timeout) {
+            return client.callWithin(addressRequest(request.toBuilder()), timeout);
+        }
     }
 }

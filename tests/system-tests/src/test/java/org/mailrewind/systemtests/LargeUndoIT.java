@@ -94,7 +94,7 @@ class LargeUndoIT {
         CLUSTER.run("undo", "verify");
     }
 
-    /** Repeats a write that gets {@code BYE [UNAVAILABLE]}, the reply while a stage refuses its mailbox's writes. */
+    /** Repeats a write that a stage refuses, or that times out on a busy machine. */
     private static final class RetryingWriter implements AutoCloseable {
         private static final int MAX_ATTEMPT_COUNT = 15;
 
@@ -117,6 +117,9 @@ class LargeUndoIT {
                 imap.sendLine("write " + command);
                 String reply = imap.readUntil(line -> line.startsWith("write ") || line.startsWith("* BYE"))
                         .getLast();
+                if (attempt < MAX_ATTEMPT_COUNT && reply.startsWith("write NO [UNAVAILABLE]")) {
+                    continue;
+                }
                 if (attempt == MAX_ATTEMPT_COUNT || !reply.startsWith("* BYE [UNAVAILABLE] The command may not")) {
                     // An interrupted attempt may have applied.
                     assertThat(reply)
