@@ -78,7 +78,10 @@ public final class EmailUploader {
 
     private CompletableFuture<EmailContent> uploadContent() {
         return MemoryBudget.PROCESS
-                .reserve(address, Math.min(sizeBytes, MAX_CHUNKS_IN_FLIGHT * CHUNK_SIZE_BYTES), client.limitTimeout(MEMORY_TIMEOUT))
+                .reserve(
+                        address,
+                        Math.min(sizeBytes, MAX_CHUNKS_IN_FLIGHT * CHUNK_SIZE_BYTES),
+                        client.limitTimeout(MEMORY_TIMEOUT))
                 .exceptionally(refusal -> {
                     throw new UnavailableException(String.valueOf(refusal.getMessage()), false);
                 })

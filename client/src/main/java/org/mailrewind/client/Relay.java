@@ -1,6 +1,5 @@
 package org.mailrewind.client;
 
-import java.util.stream.Stream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.mailrewind.client.proto.RelayRequest;
 import org.mailrewind.client.proto.RelayResponse;
 import org.mailrewind.rpc.NodeAddress;
@@ -57,7 +57,8 @@ final class Relay {
     }
 
     /** Relays calls to the nodes that satisfy {@code isStorageNode}. {@code rpc} must call them directly, so no call loops. */
-    static void registerMethod(RpcServer server, RpcClient rpc, Predicate<NodeAddress> isStorageNode, List<RpcMethod<?, ?>> otherMethods) {
+    static void registerMethod(
+            RpcServer server, RpcClient rpc, Predicate<NodeAddress> isStorageNode, List<RpcMethod<?, ?>> otherMethods) {
         server.register(RELAY, request -> {
             NodeAddress target = NodeAddress.parse(request.getTarget());
             return Stream.concat(RELAYED_METHODS.stream(), otherMethods.stream())

@@ -1,14 +1,13 @@
 package org.mailrewind.client;
 
-import java.util.Objects;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,8 @@ final class RelayingRpcClient implements RpcClient {
             ShardMethods.GET_SHARD_MAP.withTrafficClass(TrafficClass.CONTROL);
     private static final GetShardMap PING_REQUEST =
             GetShardMap.newBuilder().setKnownEpoch(Long.MAX_VALUE).build();
-    private static final GetShardMap LARGE_PING_REQUEST = PING_REQUEST.toBuilder().setPadding(RpcClient.PATH_TEST_PADDING).build();
+    private static final GetShardMap LARGE_PING_REQUEST =
+            PING_REQUEST.toBuilder().setPadding(RpcClient.PATH_TEST_PADDING).build();
     private static final Duration SUSPECT_DELAY = Duration.ofMillis(300);
     private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
@@ -111,7 +111,9 @@ final class RelayingRpcClient implements RpcClient {
                 .thenCompose(isSuspect -> isSuspect ? checkLink(address) : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> {
                     Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
-                    return result.isDone() || !remaining.isPositive() || Objects.equals(firstRelay, relaysByTarget.get(address))
+                    return result.isDone()
+                                    || !remaining.isPositive()
+                                    || Objects.equals(firstRelay, relaysByTarget.get(address))
                             ? first
                             : call(address, method, request, remaining).exceptionallyCompose(_ -> first);
                 })

@@ -1,14 +1,13 @@
 package org.mailrewind.client;
 
-import java.util.Collections;
-import org.mailrewind.rpc.RpcMethod;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +30,7 @@ import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.ReleasedSchema;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
+import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.rpc.RpcServer;
 
 /** Routes requests to shard leaders by the latest shard map, and retries them across leader changes. */
@@ -205,7 +205,8 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
     private CompletableFuture<MailboxResponse> startCall(
             MailboxRequest request, @Nullable CompletableFuture<?> responseConsumed, Duration answerTimeout) {
         return OperationType.of(request) == OperationType.WRITE
-                ? sendRestricted(request, featureLevel, restricted -> sendRequest(restricted, responseConsumed, answerTimeout))
+                ? sendRestricted(
+                        request, featureLevel, restricted -> sendRequest(restricted, responseConsumed, answerTimeout))
                 : sendRequest(request, responseConsumed, answerTimeout);
     }
 

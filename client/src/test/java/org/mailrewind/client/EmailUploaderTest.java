@@ -1,14 +1,11 @@
 package org.mailrewind.client;
 
-import org.mailrewind.client.proto.DeliverEmail;
-import org.mailrewind.client.proto.MailboxRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -16,8 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 
 class EmailUploaderTest {
@@ -64,7 +64,8 @@ class EmailUploaderTest {
             }
         };
         MailboxClient client = new UploadDeadline(slowClient, () -> true, nowNanos::get);
-        EmailContent content = EmailUploader.upload(client, "a@example.org", ByteBuffer.allocate(300_000)).join();
+        EmailContent content = EmailUploader.upload(client, "a@example.org", ByteBuffer.allocate(300_000))
+                .join();
 
         CompletableFuture<MailboxResponse> stored = client.call(MailboxRequest.newBuilder()
                 .setDeliver(DeliverEmail.newBuilder().setContent(content))

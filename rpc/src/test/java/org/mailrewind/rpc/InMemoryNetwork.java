@@ -176,7 +176,8 @@ public final class InMemoryNetwork {
                             result,
                             closed ? Reason.UNREACHABLE : Reason.REFUSED,
                             "no connection from " + source + " to " + address);
-                } else if (serialized.size() > maxRequestBytes.getOrDefault(new Direction(source, address), Integer.MAX_VALUE)) {
+                } else if (serialized.size()
+                        > maxRequestBytes.getOrDefault(new Direction(source, address), Integer.MAX_VALUE)) {
                     fail(result, Reason.UNREACHABLE, address + " does not respond");
                 } else {
                     server.serve(source, method, serialized, result);

@@ -1,6 +1,5 @@
 package org.mailrewind.server;
 
-import org.mailrewind.coordinator.node.NodeMethods;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.net.URI;
@@ -32,6 +31,7 @@ import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.node.ClusterClock;
 import org.mailrewind.coordinator.node.InitialNode;
+import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;

@@ -113,7 +113,9 @@ public final class FrontendAgent implements AutoCloseable {
         delayMeter.takeDelays().filter(_ -> !draining).ifPresent(report::setDelays);
         for (NodeAddress replica :
                 Topologies.listAddresses(topology, Topologies.listHosts(topology.getCoordinator()))) {
-            shardClient.getIdempotentClient().call(replica, NodeMethods.HEARTBEAT, report.build(), NodeMethods.PROBE_TIMEOUT)
+            shardClient
+                    .getIdempotentClient()
+                    .call(replica, NodeMethods.HEARTBEAT, report.build(), NodeMethods.PROBE_TIMEOUT)
                     .thenAcceptAsync(
                             response -> {
                                 if (response.getFromLeader()) {

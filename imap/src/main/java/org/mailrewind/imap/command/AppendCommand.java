@@ -5,8 +5,6 @@ import java.time.OffsetDateTime;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.mailrewind.client.EmailSpool;
 import org.mailrewind.client.proto.AppendEmail;
-import org.mailrewind.client.proto.EmailContent;
-import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
@@ -66,8 +64,7 @@ record AppendCommand(AppendEmail request, CommandReader reader, CommandReader.Li
                 throw ImapException.no("[UNAVAILABLE] No space to receive the email; try again later");
             }
             // While the request waits for its shard, the spool's reservation stands for a small email's inline copy.
-            placed = session.getMailbox().appendEmail(request, spool.getBytes())
-                    .getPlaced();
+            placed = session.getMailbox().appendEmail(request, spool.getBytes()).getPlaced();
         }
         return "[APPENDUID " + Integer.toUnsignedString(placed.getUidValidity()) + " "
                 + Integer.toUnsignedString(placed.getUids(0)) + "] Done";

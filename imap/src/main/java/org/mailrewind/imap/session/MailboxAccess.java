@@ -1,7 +1,5 @@
 package org.mailrewind.imap.session;
 
-import org.mailrewind.client.proto.AppendEmail;
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -9,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
@@ -17,6 +16,7 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.UploadDeadline;
 import org.mailrewind.client.proto.Account;
+import org.mailrewind.client.proto.AppendEmail;
 import org.mailrewind.client.proto.ClaimRecent;
 import org.mailrewind.client.proto.ConfirmSeenRequest;
 import org.mailrewind.client.proto.CopyStatus;
@@ -259,8 +259,11 @@ public final class MailboxAccess {
             recordFailureBeforeWrite();
             throw e;
         }
-        MailboxRequest.Builder append = MailboxRequest.newBuilder().setAppend(request.toBuilder().setContent(content));
-        return content.hasUploadId() ? write(append, () -> awaitResult(uploadClient.call(append.build()))) : write(append);
+        MailboxRequest.Builder append =
+                MailboxRequest.newBuilder().setAppend(request.toBuilder().setContent(content));
+        return content.hasUploadId()
+                ? write(append, () -> awaitResult(uploadClient.call(append.build())))
+                : write(append);
     }
 
     /** Whether a write must be answered or refused within {@link ShardClient#MAILBOX_TIMEOUT}. */

@@ -1,7 +1,5 @@
 package org.mailrewind.raft.election;
 
-import java.util.function.Consumer;
-import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,6 +33,7 @@ import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.proto.IndexesByNode;
 import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcException;
@@ -86,6 +86,7 @@ public final class Elector {
     private final Continuity continuity;
     /** Retires this elector if a peer has seen a later state of its replica. */
     private final Consumer<WitnessedState> revertCheck;
+
     private final EmptiedPeers emptiedPeers;
     private final LeaderDetector detector;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */

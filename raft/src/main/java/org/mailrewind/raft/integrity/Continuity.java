@@ -1,16 +1,16 @@
 package org.mailrewind.raft.integrity;
 
-import org.mailrewind.raft.fence.LogPosition;
-import org.mailrewind.raft.fence.Epochs;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import org.mailrewind.raft.proto.WitnessedState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.mailrewind.raft.fence.Epochs;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package org.mailrewind.raft.integrity;
 
-import org.mailrewind.raft.proto.WitnessedState;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.mailrewind.raft.proto.IndexesByNode;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.raft.wal.PositionFile;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;

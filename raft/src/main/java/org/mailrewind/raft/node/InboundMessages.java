@@ -1,6 +1,5 @@
 package org.mailrewind.raft.node;
 
-import org.mailrewind.raft.integrity.StoredIndexes;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.concurrent.Workers;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
+import org.mailrewind.raft.integrity.StoredIndexes;
 import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;

@@ -1,6 +1,5 @@
 package org.mailrewind.raft.node;
 
-import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -41,6 +40,7 @@ import org.mailrewind.raft.jraft.WalLogManager;
 import org.mailrewind.raft.jraft.WalVoteStorage;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.proto.VerifyCheckpointRequest;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.raft.recovery.UnsharedEntries;
 import org.mailrewind.raft.replication.ApplyMonitor;
 import org.mailrewind.raft.replication.ApplyPacer;
@@ -259,7 +259,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     boolean stopIfReverted(WitnessedState witnessed) {
         if (!incomplete && elector.getFence().lifted() && continuity.provesRevert(witnessed, node.getLastEntry())) {
             reverted = true;
-            fail(RecoveryAction.RESTART, new IOException("a peer has seen a later state of this machine than its memory holds"));
+            fail(
+                    RecoveryAction.RESTART,
+                    new IOException("a peer has seen a later state of this machine than its memory holds"));
         }
         return reverted;
     }

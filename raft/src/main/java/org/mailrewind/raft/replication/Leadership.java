@@ -1,6 +1,5 @@
 package org.mailrewind.raft.replication;
 
-import org.mailrewind.raft.proto.WitnessedState;
 import com.alipay.sofa.jraft.core.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import org.mailrewind.raft.membership.MembershipPlanner;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.raft.proto.HeartbeatResponse;
 import org.mailrewind.raft.proto.IndexesByNode;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

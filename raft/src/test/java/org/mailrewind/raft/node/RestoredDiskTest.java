@@ -1,7 +1,5 @@
 package org.mailrewind.raft.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.mailrewind.raft.proto.WitnessedState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.raft.node.RecoveryTest.assertNoLeader;
 import static org.mailrewind.raft.node.TestCluster.waitUntil;
@@ -18,12 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.StoredIndexes;
 import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.node.TestCluster.Node;
 import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.proto.ProbeResponse;
+import org.mailrewind.raft.proto.WitnessedState;
 import org.mailrewind.raft.recovery.RaftDirectory;
 import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.RuntimeRecord;
@@ -166,7 +166,8 @@ class RestoredDiskTest {
                     .setSender(third.address.toString())
                     .setReceiverState(future.setTerm(third.group.getTerm()))
                     .build();
-            client.call(second.address, LibraryProtocol.PROBE, probe, Duration.ofSeconds(30)).join();
+            client.call(second.address, LibraryProtocol.PROBE, probe, Duration.ofSeconds(30))
+                    .join();
         }
 
         waitUntil("the fence", () -> second.group.getStatus().awaitedVoters().equals(List.of(first.address)));

@@ -1,6 +1,5 @@
 package org.mailrewind.shard.recovery;
 
-import org.mailrewind.raft.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.shard.machine.LostValues;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.recovery.ValueRepairer.Outcome;
