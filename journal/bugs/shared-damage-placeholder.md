@@ -19,5 +19,5 @@ serves. The leader logs a placeholder only if no replica has the value, by [thes
 **Cost.** A new command at feature level 5. An email stays unreadable while a replica that may have it is down. An undo that meets a damaged
 value still restarts that replica. The placeholder is not fetched from the backup.
 
-**Tests.** Two cases in `ReplicatedShardTest` and one in `ScrubberTest`; `recovery/body_damaged_on_all_replicas_stops_shard.py` and
+**Tests.** Two cases in `ReplicatedShardTest` and one each in `ScrubberTest` and `PackedEmailTest`; `recovery/body_damaged_on_all_replicas_stops_shard.py` and
 `history/record_salvage_omits_other_recipients.py`.

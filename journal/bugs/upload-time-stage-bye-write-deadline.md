@@ -21,5 +21,5 @@ outcome is known. Outside an undo, `BYE` stays, because some clients drop a queu
 - A retry of a large email starts its upload again (B2).
 - `LargeUndoIT` accepts `NO [UNAVAILABLE]` and `BYE`. Requiring an `OK` for each write would be a time limit on a loaded machine.
 
-**Tests.** `EmailUploaderTest` and `ShardContractTest`; `history/slow_shard_delays_uploaded_email.py`,
+**Tests.** `EmailUploaderTest`, `ShardContractTest` and `AtomicCopyTest`; `history/slow_shard_delays_uploaded_email.py`,
 `history/large_copy_waits_for_staged_cutover.py` and `history/write_after_burst_gets_bye_during_stage.py`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -48,6 +49,7 @@ class AtomicCopyTest {
 
     @AfterEach
     void resetServer() {
+        SERVER.isUndoActive = false;
         SERVER.runBefore(_ -> false, () -> {});
         SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
     }
@@ -99,6 +101,25 @@ class AtomicCopyTest {
         runBeforePublication(() -> runCommands("SELECT INBOX", "MOVE 2 Trash"));
         assertThat(client.exchange("COPY 1:* Archive").getLast()).startsWith("t NO [EXPUNGEISSUED]");
         assertThat(countMessages("Archive")).isZero();
+    }
+
+    @Test
+    void copyThatMustWaitDuringAnUndoIsRefused() throws IOException {
+        other.run("SELECT INBOX");
+        CompletableFuture<String> reply = new CompletableFuture<>();
+        runBeforePublication(() -> {
+            SERVER.isUndoActive = true;
+            try {
+                reply.complete(other.exchange("COPY 1:* Trash").getLast());
+            } catch (IOException e) {
+                reply.completeExceptionally(e);
+            }
+        });
+
+        client.run("COPY 1:* Archive");
+
+        assertThat(reply.join()).startsWith("t NO [INUSE]");
+        assertThat(countMessages("Trash")).isZero();
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,9 @@ import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.LostContent;
+import org.mailrewind.store.database.Database;
+import org.mailrewind.store.database.StorageEngine;
 
 /** Emails with base64 runs, from delivery to reads and filters. Each test has an inline size and a chunked one. */
 class PackedEmailTest {
@@ -89,6 +93,44 @@ class PackedEmailTest {
         checkRandomRanges(prefix + email);
         VerdictChange verdicts = testFilter(":text :is \"after\"");
         assertThat(List.of(verdicts.getOldFolder(), verdicts.getNewFolder())).containsOnly("Junk");
+    }
+
+    @Test
+    void salvageListsEveryRecipientOfASharedUpload() throws IOException {
+        List<String> addresses = List.of(ADDRESS, "second@example.org");
+        shard.createMailbox(addresses.getLast(), "{PLAIN}secret", 0);
+        byte[] email = buildEmail(PDF + generateBase64(20_000)).getBytes(US_ASCII);
+        EmailContent shared = EmailUploader.uploadShared(shard, ADDRESS, ByteBuffer.wrap(email))
+                .join();
+        for (String address : addresses) {
+            MailboxRequest.Builder request = Requests.deliver("packed").setAddress(address);
+            request.getDeliverBuilder()
+                    .setContent(EmailUploader.addTraceHeaders(
+                            shared, ByteString.copyFromUtf8("Delivered-To: " + address + "\r\n")));
+            shard.call(request.build()).join();
+        }
+        shard.close();
+        damageLargestSegment();
+
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory.resolve("shard-0"))) {
+            database.salvage(null, _ -> {});
+            assertThat(LostContent.insertPlaceholders(database))
+                    .map(line -> line.substring(0, line.indexOf(' ')))
+                    .containsExactlyInAnyOrderElementsOf(addresses);
+        }
+        shard = openShard();
+    }
+
+    private void damageLargestSegment() throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            Path segmentFile = files.filter(file -> file.toString().endsWith(".segment"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(segmentFile);
+            bytes[5000] ^= 1;
+            Files.write(segmentFile, bytes);
+        }
     }
 
     private void checkRandomRanges(String email) {
@@ -152,14 +194,7 @@ class PackedEmailTest {
         String email = buildEmail(PDF + generateBase64(sizeBytes), "\r\nafter");
         deliver(email);
         shard.close();
-        try (Stream<Path> files = Files.walk(directory)) {
-            Path segmentFile = files.filter(file -> file.toString().endsWith(".segment"))
-                    .max(Comparator.comparingLong(file -> file.toFile().length()))
-                    .orElseThrow();
-            byte[] bytes = Files.readAllBytes(segmentFile);
-            bytes[5000] ^= 1;
-            Files.write(segmentFile, bytes);
-        }
+        damageLargestSegment();
         shard = openShard();
 
         assertThat(holds(":text :is \"after\"")).isTrue();
