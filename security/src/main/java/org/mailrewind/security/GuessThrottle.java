@@ -18,12 +18,16 @@ import org.apache.commons.codec.digest.DigestUtils;
  *
  * <p>Those clients also share a bucket per password, whatever the login. Only failures take its tokens, because many
  * accounts can have the same password and log in at once.
+ *
+ * <p>Finally, each client has a bucket for its failures with such logins. A gateway shares its address among many users, so
+ * this one only slows first logins down, and each that succeeds returns a token.
  */
 final class GuessThrottle {
     static final int FREE_FAILURE_COUNT = 10;
     static final Duration FAILURE_INTERVAL = Duration.ofSeconds(2);
     static final int SHARED_FREE_FAILURE_COUNT = 30;
     static final int NEW_CLIENT_FAILURE_COUNT = 3;
+    static final int CLIENT_FREE_FAILURE_COUNT = 100;
 
     private static final int MAX_ENTRY_COUNT = 500_000;
     private static final int MAX_FAILED_CLIENT_COUNT = 100_000;
@@ -42,7 +46,7 @@ final class GuessThrottle {
     /** For each bucket's key, when it is full again. */
     private final Cache<Object, Long> refillNanos = Caffeine.newBuilder()
             .maximumSize(MAX_ENTRY_COUNT)
-            .expireAfterWrite(Duration.ofMinutes(2))
+            .expireAfterWrite(FAILURE_INTERVAL.multipliedBy(2L * CLIENT_FREE_FAILURE_COUNT))
             .build();
 
     private final Cache<Attempter, Boolean> knownClients = Caffeine.newBuilder()
@@ -67,6 +71,24 @@ final class GuessThrottle {
         Integer failureCount = failureCounts.getIfPresent(attempter);
         boolean isNew = failureCount == null || failureCount < NEW_CLIENT_FAILURE_COUNT;
         return List.of(own, new Bucket(new SharedKey(attempter.login(), isNew), SHARED_FREE_FAILURE_COUNT));
+    }
+
+    /** Returns whether the client has failed on many logins, and has never had this login's password. */
+    boolean isClientSlowed(Attempter attempter) {
+        return !isKnown(attempter) && computeDelayNanos(List.of(getClientBucket(attempter))) > 0;
+    }
+
+    private static Bucket getClientBucket(Attempter attempter) {
+        return new Bucket(attempter.client(), CLIENT_FREE_FAILURE_COUNT);
+    }
+
+    /** The bucket holds at most twice its tokens' time, so the client recovers within minutes of its last guess. */
+    void chargeClient(Attempter attempter) {
+        Bucket bucket = getClientBucket(attempter);
+        if (!isKnown(attempter)
+                && getRemainingNanos(bucket) < FAILURE_INTERVAL.toNanos() * CLIENT_FREE_FAILURE_COUNT * 2) {
+            addNanos(bucket, FAILURE_INTERVAL.toNanos());
+        }
     }
 
     /** Returns whether {@code attempter} may not learn at present whether the password is right. */
@@ -104,6 +126,9 @@ final class GuessThrottle {
     }
 
     void recordSuccess(Attempter attempter, List<Bucket> chargedBuckets) {
+        if (!isKnown(attempter)) {
+            addNanos(getClientBucket(attempter), -FAILURE_INTERVAL.toNanos());
+        }
         knownClients.put(attempter, true);
         failureCounts.invalidate(attempter);
         chargedBuckets.forEach(bucket -> addNanos(bucket, -FAILURE_INTERVAL.toNanos()));

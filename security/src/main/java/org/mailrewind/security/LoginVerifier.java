@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class LoginVerifier implements AutoCloseable {
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(500);
     private static final Logger LOG = LoggerFactory.getLogger(LoginVerifier.class);
     private static final Duration MAX_DELAY = Duration.ofSeconds(6);
+    static final int MAX_DELAYED_ATTEMPTS_PER_CLIENT = 16;
     private static final int MAX_PASSWORD_CHARS = 1024;
     private static final int MAX_CACHE_ENTRIES = 500_000;
     /** A client with no failed or pending attempt is admitted up to twice this bound. */
@@ -81,6 +84,7 @@ public final class LoginVerifier implements AutoCloseable {
             .maximumSize(MAX_CACHE_ENTRIES)
             .expireAfterWrite(Duration.ofMinutes(15))
             .build();
+    private final Map<IpNetwork, Integer> delayedCounts = new HashMap<>();
     private final byte[] cacheKey = new byte[32];
     /** Verified in place of a missing mailbox's hash, so that response time does not reveal which mailboxes exist. */
     private final String decoyHash =
@@ -161,7 +165,7 @@ public final class LoginVerifier implements AutoCloseable {
         Attempter attempter = new Attempter(IpNetwork.ofClient(clientAddress), login);
         CompletableFuture<Result> result = new String(password, UTF_8).length() > MAX_PASSWORD_CHARS
                 ? CompletableFuture.completedFuture(Result.REJECTED)
-                : scheduleAttempt(attempter, password, storedHash, cluster);
+                : delayIfSlowed(attempter, () -> scheduleAttempt(attempter, password, storedHash, cluster));
         return result.thenApply(outcome -> {
             registry.counter("mailrewind.logins", "result", outcome.name().toLowerCase(Locale.ROOT))
                     .increment();
@@ -199,6 +203,32 @@ public final class LoginVerifier implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+    }
+
+    /** Delays the check and not its reply, since a success that was recorded early would show in the next attempt. */
+    private CompletableFuture<Result> delayIfSlowed(Attempter attempter, Supplier<CompletableFuture<Result>> attempt) {
+        boolean isSlowed;
+        synchronized (this) {
+            isSlowed = throttle.isClientSlowed(attempter);
+            if (isSlowed && delayedCounts.getOrDefault(attempter.client(), 0) >= MAX_DELAYED_ATTEMPTS_PER_CLIENT) {
+                return CompletableFuture.completedFuture(Result.THROTTLED);
+            }
+            if (isSlowed) {
+                delayedCounts.merge(attempter.client(), 1, Integer::sum);
+            }
+        }
+        if (!isSlowed) {
+            return attempt.get();
+        }
+        return CompletableFuture.runAsync(
+                        () -> endDelay(attempter.client()),
+                        CompletableFuture.delayedExecutor(
+                                GuessThrottle.FAILURE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS))
+                .thenCompose(_ -> attempt.get());
+    }
+
+    private synchronized void endDelay(IpNetwork client) {
+        delayedCounts.computeIfPresent(client, (_, count) -> count > 1 ? count - 1 : null);
     }
 
     /** Charges the attempt before it runs, so that parallel guesses are throttled like sequential ones. */
@@ -255,6 +285,7 @@ public final class LoginVerifier implements AutoCloseable {
         }
         if (!accepted) {
             throttle.chargePassword(attempter, passwordDigest);
+            throttle.chargeClient(attempter);
             return Result.REJECTED;
         }
         throttle.recordSuccess(attempter, chargedBuckets);

@@ -62,6 +62,28 @@ class LoginVerifierTest {
     }
 
     @Test
+    void guessesOnManyLoginsSlowOnlyTheFirstLoginsOfTheirClient() {
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT).join()).isEqualTo(Result.ACCEPTED);
+        for (int index = 0; index < GuessThrottle.CLIENT_FREE_FAILURE_COUNT; index++) {
+            assertThat(verifier.verifyLogin("user" + index, "guess" + index, HASH, CLIENT)
+                            .join())
+                    .isEqualTo(Result.REJECTED);
+        }
+
+        // The password's result is cached, so only a delay leaves a future incomplete.
+        assertThat(verifier.verifyLogin("ann", "right", HASH, CLIENT)).isCompletedWithValue(Result.ACCEPTED);
+        assertThat(verifier.verifyLogin("bob", "right", HASH, OTHER_CLIENT)).isCompletedWithValue(Result.ACCEPTED);
+        List<CompletableFuture<Result>> firstLogins = IntStream.range(0, 1000)
+                .mapToObj(index -> verifier.verifyLogin("new" + index, "right", HASH, CLIENT))
+                .toList();
+        assertThat(firstLogins
+                        .get(LoginVerifier.MAX_DELAYED_ATTEMPTS_PER_CLIENT)
+                        .join())
+                .isEqualTo(Result.THROTTLED);
+        assertThat(firstLogins.getFirst().join()).isEqualTo(Result.ACCEPTED);
+    }
+
+    @Test
     void missingMailboxesDoNotShareACachedResult() {
         assertThat(verifier.verifyLogin("missing1", "guess", null, CLIENT).join())
                 .isEqualTo(Result.REJECTED);
