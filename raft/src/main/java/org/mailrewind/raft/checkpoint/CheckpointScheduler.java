@@ -1,5 +1,8 @@
 package org.mailrewind.raft.checkpoint;
 
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -182,7 +185,7 @@ public final class CheckpointScheduler {
     /** The library then removes the entries that the previous checkpoint included. */
     public CompletableFuture<Void> writeCheckpoint() {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        Workers.runBlocking(() -> node.snapshot(status -> {
+        Closure done = status -> {
             if (status.isOk()) {
                 context.registry().counter("mailrewind.raft.checkpoints").increment();
                 result.complete(null);
@@ -190,7 +193,15 @@ public final class CheckpointScheduler {
                 String message = "no checkpoint of group " + node.getGroupId() + ": " + status.getErrorMsg();
                 result.completeExceptionally(new RaftException(RaftException.Reason.OVERLOADED, message));
             }
-        }));
+        };
+        Workers.runBlocking(() -> {
+            // The library takes a replica out of service if it cannot create the checkpoint's directory.
+            if (context.disk().hasSpaceForCheckpoint()) {
+                node.snapshot(done);
+            } else {
+                done.run(new Status(RaftError.ECANCELED, "the disk is full"));
+            }
+        });
         return result;
     }
 }

@@ -10,6 +10,7 @@ public final class DiskMonitor {
     private static final long MAX_TAIL_BYTES = 32 << 20;
 
     private static final long MAX_CRITICAL_BYTES = 128 << 20;
+    private static final long MIN_CHECKPOINT_BYTES = 4 << 20;
 
     private final AtomicLong acceptedTailBytes = new AtomicLong();
     private final LongSupplier freeSpaceProbe;
@@ -44,6 +45,11 @@ public final class DiskMonitor {
     /** Returns the current free space above the reserve and the unflushed bytes, which is negative on a low disk. */
     public long measureAvailableBytes() {
         return freeSpaceProbe.getAsLong() - unflushedBytesProbe.getAsLong() - reserveBytes;
+    }
+
+    /** Returns whether a checkpoint's directories and small files fit now. Blocks. */
+    public boolean hasSpaceForCheckpoint() {
+        return freeSpaceProbe.getAsLong() >= Math.min(reserveBytes / 8, MIN_CHECKPOINT_BYTES);
     }
 
     public DiskState getState() {

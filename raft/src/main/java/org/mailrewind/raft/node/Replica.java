@@ -24,6 +24,7 @@ import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.recovery.CommittedDataReader;
 import org.mailrewind.raft.replication.Leadership;
 import org.mailrewind.raft.replication.NodeContext;
+import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.rpc.NodeAddress;
 
 /** The handle of a replica, which stays valid while the replica restarts underneath it. */
@@ -229,7 +230,18 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public CommittedData getCommittedData() {
-        return new CommittedDataReader(supervisor.getStorage());
+        return new CommittedDataReader(supervisor.getStorage(), this::repairDamage);
+    }
+
+    private void repairDamage(IOException damage) {
+        if (!(damage instanceof DamagedLogException)) {
+            supervisor.scheduleVerification();
+        } else if (getStatus().voters().size() > 1) {
+            supervisor.fail(RecoveryAction.REPAIR_LOG, damage);
+        } else {
+            // No peer has the entry, but the repair drops it once a checkpoint includes it.
+            var _ = writeCheckpoint().thenRun(() -> supervisor.fail(RecoveryAction.REPAIR_LOG, damage));
+        }
     }
 
     @Override

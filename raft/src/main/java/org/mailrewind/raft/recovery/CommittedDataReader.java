@@ -6,17 +6,33 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 import org.mailrewind.raft.CommittedData;
+import org.mailrewind.raft.CorruptCheckpointException;
 import org.mailrewind.raft.StateMachine;
 import org.mailrewind.raft.checkpoint.Checkpoint;
 import org.mailrewind.raft.proto.CheckpointManifest;
+import org.mailrewind.raft.wal.DamagedLogException;
 import org.mailrewind.raft.wal.WalEntry;
 
-/** Reads the files of a replica that may be running. */
-public record CommittedDataReader(ReplicaStorage storage) implements CommittedData {
-    private record Links(StateMachine<?, ?> stateMachine, long index, Path directory, CheckpointManifest manifest)
+/** Reads the files of a replica that may be running. It passes their damage to {@code onDamage}, and also throws it. */
+public record CommittedDataReader(ReplicaStorage storage, Consumer<IOException> onDamage) implements CommittedData {
+    private interface Read<T> {
+        T run() throws IOException;
+    }
+
+    private <T> T reportDamage(Read<T> read) throws IOException {
+        try {
+            return read.run();
+        } catch (DamagedLogException | Checkpoint.DamagedException | CorruptCheckpointException e) {
+            onDamage.accept(e);
+            throw e;
+        }
+    }
+
+    private record Links(CommittedDataReader reader, long index, Path directory, CheckpointManifest manifest)
             implements CheckpointLinks {
         @Override
         public long getIndex() {
@@ -35,13 +51,17 @@ public record CommittedDataReader(ReplicaStorage storage) implements CommittedDa
 
         @Override
         public void repairFile(String name) throws IOException {
-            if (!stateMachine.isRepairedInPlace(name)) {
-                throw new Checkpoint.DamagedException("checkpoint file " + name + " fails its checksum", null);
-            }
-            Map<String, Long> otherSizes = listFiles().stream()
-                    .filter(file -> !file.getName().equals(name))
-                    .collect(Collectors.toMap(CheckpointManifest.File::getName, CheckpointManifest.File::getSize));
-            stateMachine.verifyCheckpoint(directory, otherSizes, () -> false);
+            reader.reportDamage(() -> {
+                StateMachine<?, ?> stateMachine = reader.storage().stateMachine();
+                if (!stateMachine.isRepairedInPlace(name)) {
+                    throw new Checkpoint.DamagedException("checkpoint file " + name + " fails its checksum", null);
+                }
+                Map<String, Long> otherSizes = listFiles().stream()
+                        .filter(file -> !file.getName().equals(name))
+                        .collect(Collectors.toMap(CheckpointManifest.File::getName, CheckpointManifest.File::getSize));
+                stateMachine.verifyCheckpoint(directory, otherSizes, () -> false);
+                return name;
+            });
         }
 
         @Override
@@ -61,7 +81,10 @@ public record CommittedDataReader(ReplicaStorage storage) implements CommittedDa
         storage.log().sync();
         List<WalEntry> entries = new ArrayList<>();
         for (long index = firstIndex, sizeBytes = 0; index <= writtenIndex && sizeBytes < maxBytes; index++) {
-            WalEntry entry = storage.log().read(index);
+            long entryIndex = index;
+            WalEntry entry = reportDamage(
+                            () -> Optional.ofNullable(storage.log().read(entryIndex)))
+                    .orElse(null);
             if (entry == null) {
                 break;
             }
@@ -78,10 +101,10 @@ public record CommittedDataReader(ReplicaStorage storage) implements CommittedDa
             return Optional.empty();
         }
         Links links = new Links(
-                storage.stateMachine(),
+                this,
                 latest.get().getIndex(),
                 storage.directory().createVerificationPath(),
-                latest.get().readManifest());
+                reportDamage(latest.get()::readManifest));
         try {
             latest.get().linkFilesInto(links.directory());
         } catch (IOException e) {

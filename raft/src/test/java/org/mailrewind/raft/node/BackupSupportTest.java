@@ -2,6 +2,8 @@ package org.mailrewind.raft.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.mailrewind.raft.node.TestCluster.DISK_RESERVE_BYTES;
 import static org.mailrewind.raft.node.TestCluster.NO_DEMOTION;
 import static org.mailrewind.raft.node.TestCluster.waitUntil;
@@ -13,6 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
@@ -63,6 +68,41 @@ class BackupSupportTest {
             assertThatIOException()
                     .isThrownBy(() -> seedGroup(cluster.nodes.getFirst(), state, 4))
                     .withMessageContaining("up to 1 instead of 4");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void entryThatOnlyTheBackupFindsDamagedIsRepaired(int voterCount) throws IOException {
+        try (TestCluster cluster = new TestCluster(root, voterCount, NO_DEMOTION)) {
+            cluster.append("damaged", "b");
+            cluster.waitForValues("damaged", "b");
+            Node leader = cluster.waitForLeader();
+            long lastIndex = leader.group.getStatus().committedIndex();
+            RecoveryTest.damageFile(leader.findFile("0000000000000001.wal"), "damaged");
+            CommittedData data = leader.group.getCommittedData();
+
+            assertThatIOException().isThrownBy(() -> data.readEntries(1, lastIndex, Integer.MAX_VALUE));
+
+            waitUntil(
+                    "the end of the damage",
+                    () -> catchThrowable(() -> data.readEntries(1, lastIndex, Integer.MAX_VALUE)) == null);
+            cluster.append("c");
+            cluster.waitForValues("damaged", "b", "c");
+        }
+    }
+
+    @Test
+    void diskWithoutAFreeBlockStartsNoCheckpoint() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
+            cluster.append("a");
+            cluster.waitForValues("a");
+            Node node = cluster.nodes.getFirst();
+
+            node.freeBytes = 0;
+
+            assertThatThrownBy(node.group.writeCheckpoint()::join).hasMessageContaining("the disk is full");
+            assertThat(node.group.findFailure()).isEmpty();
         }
     }
 
