@@ -43,14 +43,22 @@ final class BackupDrill {
     private static final Logger LOG = LoggerFactory.getLogger(BackupDrill.class);
     private static final Path COPIES_DIRECTORY = Sandbox.BACKUP_DIRECTORY.resolveSibling("backup-copies");
     private static final int RESTORE_COUNT = 3;
+    private static final int END_RESTORE_COUNT = 2;
     private static final int MAX_PAUSE_MILLIS = 10_000;
     private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(1);
 
-    /**
-     * @param interval from the start of {@code backup create}, at {@code startTime}, until the copy was complete
-     * @param prefersStartTime whether to restore {@code startTime} whenever the copy can
-     */
-    private record Copy(Path directory, Instant startTime, Interval interval, boolean prefersStartTime) {}
+    /** What is restored from a copy. */
+    private enum Target {
+        /** Everything, or its start time. */
+        RANDOM,
+        /** Its start time whenever it can. */
+        START_TIME,
+        /** The latest instant that its status claims. That lies seconds after the start time, where a premature claim lacks mail. */
+        END_TIME
+    }
+
+    /** {@code interval} lasts from the start of {@code backup create}, at {@code startTime}, until the copy was complete. */
+    private record Copy(Path directory, Instant startTime, Interval interval, Target target) {}
 
     /** Checks the records of {@link MailboxHistory#combineWithRestored}. */
     interface RestoreCheck {
@@ -102,6 +110,10 @@ final class BackupDrill {
         Collections.shuffle(copies, random);
         List<Copy> selected = new ArrayList<>(copies.subList(0, Math.min(RESTORE_COUNT, copies.size())));
         duringCommit.ifPresent(selected::add);
+        copies.stream()
+                .limit(END_RESTORE_COUNT)
+                .forEach(copy ->
+                        selected.add(new Copy(copy.directory(), copy.startTime(), copy.interval(), Target.END_TIME)));
         for (Copy copy : selected) {
             long violationCount = report.countViolations();
             check.checkMailboxes(restoreAndRead(copy, mailboxes));
@@ -130,7 +142,7 @@ final class BackupDrill {
                             latest.directory(),
                             middleTime,
                             new Interval(middleNanos, latest.interval().endNanos()),
-                            true);
+                            Target.START_TIME);
                 });
     }
 
@@ -139,11 +151,11 @@ final class BackupDrill {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         admin.runCommand("backup", "create", "--max-wait", Waits.TIMEOUT.toSeconds() + "s");
         Path directory = COPIES_DIRECTORY.resolve("backup-" + startNanos / 1_000_000);
-        // Only a run is ever replaced, and it names only objects that were written before it.
+        // A version of a run names only objects that were written before it.
         Predicate<Path> isRun = file -> file.toString().contains("/runs/");
         linkObjects(directory, isRun);
         linkObjects(directory, isRun.negate());
-        return new Copy(directory, startTime, Interval.endNow(startNanos), false);
+        return new Copy(directory, startTime, Interval.endNow(startNanos), Target.RANDOM);
     }
 
     private static void linkObjects(Path directory, Predicate<Path> selection) throws IOException {
@@ -162,7 +174,7 @@ final class BackupDrill {
                 return FileVisitResult.CONTINUE;
             }
 
-            // A temporary file disappears when its object is complete. A run that was replaced is linked again.
+            // A temporary file disappears when its object is complete. An object that was replaced is linked again.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
                 if (!(failure instanceof NoSuchFileException)) {
@@ -221,21 +233,25 @@ final class BackupDrill {
         }
     }
 
-    /** Restores all of {@code copy} or its start time, and returns the period that the result must be a state of. */
+    /** Restores the {@link Target} of {@code copy}, and returns the period that the result must be a state of. */
     private Interval restoreCopy(AdminClient restored, Copy copy) {
         try {
             JsonNode status = new ObjectMapper().readTree(restored.runCommand("backup", "status", "--json"));
-            boolean isRestorable = isWithin(copy.startTime(), status)
-                    && status.required("gaps").valueStream().noneMatch(gap -> isWithin(copy.startTime(), gap));
-            boolean namesTime = isRestorable && (copy.prefersStartTime() || random.nextBoolean());
-            LOG.info("Restoring {} {} from {}", namesTime ? "the start time of" : "all of", copy, status);
+            Instant time = copy.target() == Target.END_TIME
+                    ? Instant.parse(status.required("end").asText())
+                    : copy.startTime();
+            boolean isRestorable = isWithin(time, status)
+                    && status.required("gaps").valueStream().noneMatch(gap -> isWithin(time, gap));
+            boolean namesTime = isRestorable && (copy.target() != Target.RANDOM || random.nextBoolean());
+            LOG.info("Restoring {} of {} from {}", namesTime ? time : "all", copy, status);
             if (!namesTime) {
                 restored.runCommand("backup", "restore");
                 return copy.interval();
             }
-            restored.runCommand("backup", "restore", "--at", copy.startTime().toString());
-            long startNanos = copy.interval().startNanos();
-            return new Interval(startNanos - MAX_CLOCK_SKEW.toNanos(), startNanos + MAX_CLOCK_SKEW.toNanos());
+            restored.runCommand("backup", "restore", "--at", time.toString());
+            long timeNanos = copy.interval().startNanos()
+                    + Duration.between(copy.startTime(), time).toNanos();
+            return new Interval(timeNanos - MAX_CLOCK_SKEW.toNanos(), timeNanos + MAX_CLOCK_SKEW.toNanos());
         } catch (IOException e) {
             throw new ViolationException(Promise.BACKUP_IS_RESTORABLE, e.toString());
         }
