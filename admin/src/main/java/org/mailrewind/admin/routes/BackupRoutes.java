@@ -3,6 +3,8 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +17,7 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.backup.BackupService;
 import org.mailrewind.backup.Jobs;
 import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.Progress;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.restore.ClusterRestore;
@@ -169,13 +172,29 @@ public final class BackupRoutes {
         }
         // Each client deletes its copy, so none is shared.
         return pollJob("copy " + fields.getText("job"), fields, progress -> {
-            String id = backups.createCopy(from, address, timeMs, progress);
+            String id = createCopyOfAnySpelling(from, address, timeMs, progress);
             ShardCopy copy = backups.findCopy(id).orElseThrow();
             return Json.createObject()
                     .put("id", id)
                     .put("from", copy.getSourceId())
                     .put("time", Names.formatTime(copy.getTimeMs()));
         });
+    }
+
+    /** Each spelling of {@code address} has its own shard. Returns the copy that has its account, or else the last one. */
+    private String createCopyOfAnySpelling(
+            @Nullable String from, Address address, OptionalLong timeMs, Progress progress) throws IOException {
+        BackupService backups = getService();
+        for (Iterator<Address> spellings = address.listSpellings().iterator(); ; ) {
+            String id = backups.createCopy(from, spellings.next(), timeMs, progress);
+            Backend copy = new CopyBackend(backend, backups.findCopy(id).orElseThrow());
+            if (!spellings.hasNext()
+                    || MailboxRoutes.findAccount(copy, MailboxRoutes.resolveAddress(copy, address.value()))
+                            .isPresent()) {
+                return id;
+            }
+            backups.deleteCopy(id);
+        }
     }
 
     /** Serves the reads of an export from a copy. */

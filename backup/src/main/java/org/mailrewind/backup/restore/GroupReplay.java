@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings a state machine to an instant of its group's backup.
  *
- * @param timeMs empty for the end of the run
+ * @param timeMs excluded, like the rewind point of an undo; empty for the end of the run
  * @param onDownload receives the size of each downloaded object before it is written, and ends the replay by throwing
  */
 public record GroupReplay(ClusterBackup cluster, GroupSource source, OptionalLong timeMs, LongConsumer onDownload) {
@@ -82,9 +82,10 @@ public record GroupReplay(ClusterBackup cluster, GroupSource source, OptionalLon
             completeMs = Math.max(completeMs, batch.getCompleteMs());
             onDownload.accept(batch.getSerializedSize());
             for (LogBatch.Command command : batch.getCommandsList()) {
-                // An entry's own time is wrong if the clocks were, so it decides only in a batch that ends later.
+                // An entry's own time is wrong if the clocks were, so it decides only in a batch that does not end
+                // earlier.
                 if (command.getIndex() > source.getRun().getLastIndex()
-                        || (batch.getCommittedMs() > endMs && readTimeMs.applyAsLong(command.getPayload()) > endMs)) {
+                        || (batch.getCommittedMs() >= endMs && readTimeMs.applyAsLong(command.getPayload()) >= endMs)) {
                     return index;
                 }
                 if (command.getIndex() > index) {

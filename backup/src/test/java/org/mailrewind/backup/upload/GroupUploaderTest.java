@@ -185,6 +185,14 @@ final class GroupUploaderTest {
     }
 
     @Test
+    void commandOfTheRestoredMillisecondIsExcluded() throws IOException {
+        List<Long> commands = simulated.listCommands();
+
+        assertThat(simulated.restoreCommands(backup, OptionalLong.of(commands.getLast())))
+                .isEqualTo(commands.subList(0, commands.size() - 1));
+    }
+
+    @Test
     void foreignFilesAreIgnored() throws IOException {
         List<Path> directories;
         try (Stream<Path> paths = Files.walk(store)) {

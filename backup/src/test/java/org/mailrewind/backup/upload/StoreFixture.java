@@ -76,7 +76,7 @@ abstract class StoreFixture {
         assertThat(group.restoreCommands(backup, OptionalLong.of(timeMs)))
                 .isNotEmpty()
                 .isEqualTo(group.listCommands().stream()
-                        .filter(command -> command <= timeMs)
+                        .filter(command -> command < timeMs)
                         .toList());
     }
 

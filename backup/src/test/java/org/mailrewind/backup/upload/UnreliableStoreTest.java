@@ -252,8 +252,6 @@ final class UnreliableStoreTest {
     }
 
     private List<Long> listCommandsUntil(long timeMs) {
-        return group.listCommands().stream()
-                .filter(command -> command <= timeMs)
-                .toList();
+        return group.listCommands().stream().filter(command -> command < timeMs).toList();
     }
 }

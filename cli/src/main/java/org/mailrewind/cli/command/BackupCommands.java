@@ -23,6 +23,7 @@ import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.migration.MaildirExporter;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.coordinator.state.Commands;
+import org.mailrewind.coordinator.state.Operations;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -159,12 +160,25 @@ final class BackupCommands extends BaseCommand {
         }
         ObjectNode result = runJob(Resource.of("backup", "restore"), body);
         waitUntilHealthy();
+        getClient()
+                .get(Resource.of("operations"))
+                .path("operations")
+                .valueStream()
+                .filter(operation -> operation.path("error").asText().equals(Operations.STOPPED_BY_RESTORE))
+                .forEach(result.putArray("stopped_operations")::add);
         printResult(
                 result,
                 "Restored " + result.path("from").asText() + " as of "
                         + result.path("time").asText() + ", with "
                         + formatCount(result.path("storage_node_count").asInt(), "storage node") + " and "
-                        + formatCount(result.path("shard_count").asInt(), "shard") + ".");
+                        + formatCount(result.path("shard_count").asInt(), "shard") + "."
+                        + formatSection(
+                                "Stopped operations",
+                                result.path("stopped_operations"),
+                                "operation_id",
+                                "kind",
+                                "mailbox",
+                                "folder"));
         return ExitCode.OK;
     }
 

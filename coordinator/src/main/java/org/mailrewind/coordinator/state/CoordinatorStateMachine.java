@@ -15,6 +15,7 @@ import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.Topology;
@@ -68,15 +69,20 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
         });
     }
 
-    /** Replaces the nodes of a backup's source, and audits the restore. */
+    /** Replaces the nodes of a backup's source, stops the operations that would remove mail, and audits the restore. */
     public void moveToCluster(Topology topology, Origin origin, String detail) {
         Command audit = Command.newBuilder()
                 .setOrigin(origin)
                 .setRecordAction(
                         AuditEntry.newBuilder().setAction("backup restore").setDetail(detail))
                 .build();
-        state = Commands.apply(state.toBuilder().setTopology(topology).build(), audit)
-                .state();
+        CoordinatorState.Builder moved = state.toBuilder().setTopology(topology);
+        for (Operation.Builder operation : moved.getOperationsBuilderList()) {
+            if (operation.getCompletedMs() == 0 && (operation.hasPurge() || operation.hasDeleteMailbox())) {
+                operation.setCompletedMs(state.getTimeMs()).setError(Operations.STOPPED_BY_RESTORE);
+            }
+        }
+        state = Commands.apply(moved.build(), audit).state();
     }
 
     /** Returns the state after the last applied command. Any thread may call. */

@@ -4,6 +4,9 @@ import org.mailrewind.coordinator.proto.Operation;
 
 /** What the kinds of operation have in common. */
 public final class Operations {
+    public static final String STOPPED_BY_RESTORE =
+            "a backup restore has stopped it; repeat it to remove any remaining mail";
+
     private Operations() {}
 
     /** Returns an empty string for a purge of every mailbox, and for an operation of an unknown kind. */

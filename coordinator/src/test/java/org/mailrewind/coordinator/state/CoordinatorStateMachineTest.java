@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.UnknownFieldSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.DeleteMailboxRequest;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.OpenUndo;
+import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Placement;
 import org.mailrewind.coordinator.proto.PlacementUpdate;
 import org.mailrewind.coordinator.proto.StateDigest;
@@ -70,6 +73,25 @@ class CoordinatorStateMachineTest implements CoordinatorStateMachine.Listener {
         assertThat(digest.getIndex()).isOne();
         assertThat(computeDigestWithFilter("keep;")).isEqualTo(digest);
         assertThat(computeDigestWithFilter("stop;").getSha256()).isNotEqualTo(digest.getSha256());
+    }
+
+    @Test
+    void backupRestoreStopsTheOperationsThatRemoveMail() {
+        Origin origin = Origin.newBuilder().setTimeMs(1000).build();
+        applyCommand(Command.newBuilder().setBootstrap(Topology.newBuilder().setEpoch(1)));
+        applyCommand(Command.newBuilder()
+                .setOrigin(origin)
+                .setPurge(PurgeRequest.newBuilder().setFolder("INBOX")));
+        applyCommand(Command.newBuilder()
+                .setOrigin(origin)
+                .setDeleteMailbox(DeleteMailboxRequest.newBuilder().setAddress("ann@example.com")));
+
+        machine.moveToCluster(Topology.newBuilder().setEpoch(2).build(), origin, "from a backup");
+
+        assertThat(machine.getState().getOperationsList()).hasSize(2).allSatisfy(operation -> {
+            assertThat(operation.getCompletedMs()).isPositive();
+            assertThat(operation.getError()).isEqualTo(Operations.STOPPED_BY_RESTORE);
+        });
     }
 
     private StateDigest computeDigestWithFilter(String source) {

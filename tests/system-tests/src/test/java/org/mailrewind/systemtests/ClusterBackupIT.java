@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.MessagingException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -34,6 +35,11 @@ import org.mailrewind.systemtests.fixture.TestCluster;
 class ClusterBackupIT {
     private static final String JUNK_FILTER = "require \"fileinto\"; fileinto \"Junk\";";
 
+    /** With four shards, the two spellings belong to different ones. */
+    private static final String UNICODE_SPELLING = "i0@bücher.example";
+
+    private static final String ASCII_SPELLING = "i0@xn--bcher-kva.example";
+
     @TempDir
     private Path directory;
 
@@ -50,6 +56,11 @@ class ClusterBackupIT {
             try (ExecutorService executor = Executors.newSingleThreadExecutor();
                     TestCluster source = startCluster(settings, "--shards", "4", "--frontends", "1")) {
                 users = source.createMailboxes(12);
+                source.run(
+                        "mailbox",
+                        "create",
+                        "--passwd-file",
+                        source.writeFile(UNICODE_SPELLING + ":{PLAIN}" + TestCluster.PASSWORD));
                 String point = source.setFilter(JUNK_FILTER);
                 source.deliver(users.getFirst(), "misfiled");
                 Future<?> load = executor.submit(() -> deliverUntilInterrupted(source, users, deliveries));
@@ -66,6 +77,13 @@ class ClusterBackupIT {
                             source.run("backup", "create").get("time").asText());
                     assertThat(source.run("backup", "status").get("gaps")).isEmpty();
                     assertThat(source.run("backup", "verify").get("problems")).isEmpty();
+                    source.run(
+                            "backup",
+                            "restore",
+                            "--mailbox",
+                            ASCII_SPELLING,
+                            "--maildir",
+                            directory.resolve("maildir").toString());
                 } finally {
                     load.cancel(true);
                 }
@@ -207,6 +225,58 @@ class ClusterBackupIT {
             Files.move(store, directory.resolve("second-store"));
             Files.move(firstStore, store);
             checkStoreIsRefused(cluster);
+        }
+    }
+
+    @Test
+    void restoreOutlastsARestartedNodeAndADamagedCheckpoint() throws Exception {
+        Path store = directory.resolve("store");
+        String settings = createSettings("backup.url=" + store.toUri(), "key");
+        String user;
+        Path manifest;
+        try (TestCluster source = startCluster(settings, "--storage-nodes", "1", "--shards", "1", "--frontends", "1")) {
+            user = source.createMailbox();
+            Path manifests = store.resolve(
+                            source.run("backup", "create").get("id").asText())
+                    .resolve("shard-0/checkpoints");
+            source.deliver(user, "first");
+            source.restart();
+            // The replacement for this manifest ends with the new leader's own entry.
+            Path first = listFiles(manifests).getFirst();
+            Path moved = Files.move(first, directory.resolve("moved"));
+            TestCluster.waitUntil(
+                    "a new checkpoint",
+                    () -> listFiles(manifests).stream()
+                            .anyMatch(file -> !file.getFileName().toString().startsWith(".")));
+            source.run("backup", "create");
+            manifest = listFiles(manifests).getFirst();
+            Files.move(moved, first);
+        }
+        try (TestCluster target = startEmptyCluster(settings, 1)) {
+            target.run("backup", "restore");
+            target.waitUntilServing();
+            assertThat(listSubjects(target, user, "INBOX")).containsExactly("first");
+        }
+
+        // A read of a FIFO waits for a writer, and then finds no content.
+        Files.delete(manifest);
+        assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor())
+                .isZero();
+        String sourceId = store.relativize(manifest).getName(0).toString();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                TestCluster target = startEmptyCluster(settings, 3)) {
+            Future<JsonNode> restore = executor.submit(() -> target.run("backup", "restore", "--from", sourceId));
+            Path data = target.getDirectory().resolve("cluster/data/storage3");
+            TestCluster.waitUntil("the download", () -> Files.exists(data.resolve("backup-downloads/shard-0")));
+            target.killNode("storage3");
+            target.startNode("storage3");
+            try (RandomAccessFile _ = new RandomAccessFile(manifest.toFile(), "rw")) {
+                Files.delete(manifest);
+            }
+
+            restore.get();
+            target.waitUntilServing();
+            assertThat(listSubjects(target, user, "INBOX")).containsExactly("first");
         }
     }
 
