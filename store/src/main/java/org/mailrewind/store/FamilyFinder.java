@@ -57,7 +57,7 @@ public final class FamilyFinder {
         return findFamilies(members, false);
     }
 
-    /** @param followsSources whether a family includes the emails that the sources of retained Appends link */
+    /** With {@code followsSources}, a family includes the emails that the sources of retained Appends link. */
     public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members, boolean followsSources) {
         return findFamilies(
                 members.stream().map(StoredMessage::emailId).toList(),

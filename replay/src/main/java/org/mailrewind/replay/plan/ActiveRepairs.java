@@ -10,7 +10,7 @@ import org.mailrewind.replay.Repair;
 
 /** The repairs in force in one plan of one mailbox: those that reached it and are not reverted. */
 public final class ActiveRepairs {
-    /** @param cutoverPosition the mailbox's Cutover for the repair, or {@link Long#MAX_VALUE} for the open one */
+    /** A repair, and the position of the mailbox's Cutover for it, which is {@link Long#MAX_VALUE} for the open one. */
     public record BoundedRepair(Repair repair, long cutoverPosition) {}
 
     /** By descending undo number. */

@@ -48,6 +48,8 @@ public final class RestoreQuery {
     private static final int MAX_PAGE_COMMAND_COUNT = 200;
 
     /**
+     * One step of a restore.
+     *
      * @param commands empty once the restore is complete
      * @param firstEmailId the start of the window in which the next page continues
      */
