@@ -113,6 +113,7 @@ public interface RaftGroup<A, R> {
      * Lets this replica's recovery fence do without the voters that do not answer, provided that it belongs to a majority
      * of the newest configuration whose members are not empty and know of no loss. Call it on each running replica; they
      * then elect the most up-to-date log. Nothing is erased, and nothing is lost unless one of their disks was restored.
+     * If this replica is one of two voters and the other is down, an intact learner replaces that one.
      *
      * @return the reason for a refusal, or nothing if the replica now takes part in elections
      */

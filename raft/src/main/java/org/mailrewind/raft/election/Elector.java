@@ -63,6 +63,9 @@ public final class Elector {
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
 
+    /** A host that runs answers within this time, and may show that a later recovery has abandoned this replica. */
+    private static final int SOLE_VOTER_WAIT_TICKS = 50;
+
     private static final int SLOW_PROBING_TICKS = 10;
     private static final int MAX_CONTACT_COUNT = 16;
     public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -159,6 +162,11 @@ public final class Elector {
         return fence.listAwaitedVoters(createOwnReport());
     }
 
+    /** See {@link ReplicaReport#holdsAllCommittedEntries}. */
+    public boolean holdsAllCommittedEntries() {
+        return createOwnReport().holdsAllCommittedEntries(context.address());
+    }
+
     /** See {@link RaftGroup#isIncomplete}. */
     public boolean isIncomplete() {
         ReplicaReport own = createOwnReport();
@@ -234,7 +242,7 @@ public final class Elector {
                             : "it is empty, has lost data or was restored from a copy");
         }
         replaceFence(fence.acceptMajority(own));
-        if (!termsSkipped) {
+        if (!termsSkipped && getRemoteLeader() == null) {
             termsSkipped = true;
             highestTerm = getHighestTerm() + Epochs.SKIPPED_TERMS_AT_RESUME;
         }
@@ -296,6 +304,9 @@ public final class Elector {
             recordLeaderContact(null);
             deferCampaign(context.getElectionTicks() / 2);
             return;
+        }
+        if (tick >= SOLE_VOTER_WAIT_TICKS && !fence.lifted()) {
+            replaceFence(fence.acceptContinuousSoleVoter(createOwnReport()));
         }
         refreshFence(node.getTerm());
         detector.onTick();
@@ -380,7 +391,7 @@ public final class Elector {
         ProbeRequest request = createProbeRequest(context.address(), node.getGroupId(), lastEntry)
                 .setReceiverState(StoredIndexes.findWitnessedState(
                         storageState.get().storedIndexes(), peer.toString(), node.getTerm()))
-                .setHoldsAllCommittedEntries(createOwnReport().holdsAllCommittedEntries(context.address()))
+                .setHoldsAllCommittedEntries(holdsAllCommittedEntries())
                 .build();
         long sendNanos = System.nanoTime();
         context.client()

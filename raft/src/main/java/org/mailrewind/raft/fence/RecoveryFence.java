@@ -225,6 +225,11 @@ public record RecoveryFence(
                 : new RecoveryFence(self, reports, floors, false, true, continuous).withOwnState(own);
     }
 
+    /** Returns the fence that waits for no host if this replica is continuous and the only voter, and otherwise this one. */
+    public RecoveryFence acceptContinuousSoleVoter(ReplicaReport own) {
+        return continuous && findNewestVoters(own).equals(List.of(self)) ? acceptMajority(own) : this;
+    }
+
     /** Returns the fence lifted by an operator, who accepts that committed entries may be lost. */
     public RecoveryFence override() {
         return new RecoveryFence(self, Map.of(), new Floors(0, LogPosition.EMPTY), true, false, false);

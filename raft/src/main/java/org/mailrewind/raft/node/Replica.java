@@ -296,8 +296,13 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     @Override
     public Optional<String> resumeFromMajority() {
         Incarnation<A, R> running = supervisor.getRunning();
-        return running != null
-                ? running.elector.resumeFromMajority()
-                : Optional.of(findFailure().orElse("it has stopped"));
+        if (running == null) {
+            return Optional.of(findFailure().orElse("it has stopped"));
+        }
+        Optional<String> refusal = running.elector.resumeFromMajority();
+        if (refusal.isEmpty()) {
+            Workers.runBlocking(new VoterReplacement(context, running)::replaceFailedVoter);
+        }
+        return refusal;
     }
 }
