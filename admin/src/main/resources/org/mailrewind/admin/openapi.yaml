@@ -99,6 +99,10 @@ paths:
                   groups:
                     type: array
                     items: {properties: {group: {type: string}, survivor: {type: string}, damaged: {type: boolean}, lossy: {type: boolean}, unreachable: {type: array, items: {type: string}}, discarded: {type: array, items: {type: string}}}}
+                  account_changes:
+                    description: After a lossy recovery, the audited password changes and deletions that it may have taken back. Absent if the coordinator has no leader.
+                    type: array
+                    items: {properties: {address: {type: string}, change: {enum: [password, deletion]}, time: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/mailboxes:

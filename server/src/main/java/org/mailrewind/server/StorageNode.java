@@ -253,6 +253,11 @@ final class StorageNode {
         }
 
         @Override
+        public long getStateTimeMs(int shard) {
+            return host.getStateTimeMs(shard);
+        }
+
+        @Override
         public void setExpiryPause(IntPredicate isPaused) {
             host.setExpiryPause(isPaused);
         }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard;
 
+import org.mailrewind.store.kv.StorageException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -284,6 +285,19 @@ public final class ShardHost implements AutoCloseable {
         ShardReplica replica = replicas.get(shard);
         if (replica != null) {
             replica.getGapService().prepareRecovery(isComplete, precedingFilterVersion);
+        }
+    }
+
+    /** Returns the time of the last entry that an undamaged replica has applied, and otherwise zero. */
+    public long getStateTimeMs(int shard) {
+        ShardReplica replica = replicas.get(shard);
+        if (replica == null || replica.getGroup().isDamaged()) {
+            return 0;
+        }
+        try (ShardView view = replica.openBulkView()) {
+            return view.getTimeMs();
+        } catch (StorageException _) {
+            return 0;
         }
     }
 

@@ -1,5 +1,7 @@
 package org.mailrewind.admin.routes;
 
+import org.mailrewind.coordinator.state.Names;
+import java.util.concurrent.ConcurrentHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -46,7 +48,8 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                     + " the unreachable and the discarded replicas hold is lost for good, and a damaged replica loses its unreadable data. Where"
                     + " that is possible (`lossy`), mail clients download the shard's mail again. A discarded replica first writes the mail"
                     + " that the group may lack to files, which `cluster status` names; if an unreachable node returns, repeat this"
-                    + " command to get its mail that way. Run `cluster resume` first: it restarts the groups that still have an intact majority.";
+                    + " command to get its mail that way. Old passwords and deleted mailboxes can return: afterwards, repeat the `account_changes` that this command lists."
+                    + " Run `cluster resume` first: it restarts the groups that still have an intact majority.";
     private static final String UID_VALIDITY_RISK =
             " If the survivor is lost before it has been copied, keep the front-ends' data directories and run this command again, not"
                     + " `cluster resume`: UIDVALIDITY falls if the old replicas serve while every node that saw the new value is down or cut off.";
@@ -159,14 +162,15 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                     .forEach(recovery -> Recovery.checkPlacementCurrent(survey, recovery.group()));
         }
         boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
+        ObjectNode result = Json.createObject();
         if (apply) {
             recoveries.stream()
                     .filter(recovery -> recovery.leaderless() && recovery.lossy())
                     .forEach(recovery -> survey.findReport(recovery.survivor().node())
                             .ifPresent(report -> Recovery.checkSurvivorUpgraded(recovery.group(), report)));
-            recover(request, recoveries, acceptsSingleCopy);
+            addLostAccountChanges(result, recover(request, recoveries, acceptsSingleCopy));
         }
-        return Json.createObject()
+        return result
                 .put("applied", apply)
                 .put(
                         "risk",
@@ -191,16 +195,42 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                         .toList()));
     }
 
-    private void recover(Request request, List<Recovery> recoveries, boolean acceptsSingleCopy)
+    private void addLostAccountChanges(ObjectNode result, Map<Integer, Long> stateTimesMs) throws InterruptedException {
+        if (stateTimesMs.isEmpty()) {
+            return;
+        }
+        try {
+            List<LostAccountChanges.Change> changes = LostAccountChanges.listChanges(
+                    backend.query(Backend.createQuery(Subject.SUBJECT_AUDIT)).getAuditEntriesList(),
+                    stateTimesMs,
+                    backend.getShardCount());
+            result.set("account_changes", Json.toArray(changes, change -> Json.createObject()
+                    .put("address", change.address())
+                    .put("change", change.change())
+                    .put("time", Names.formatTime(change.timeMs()))));
+        } catch (UnavailableException e) {
+            LOG.warn("The coordinator has no leader, so the lost account changes are not listed; see `audit list`");
+        }
+    }
+
+    /** Returns the {@code state_time_ms} of each shard whose recovery may have lost writes. */
+    private Map<Integer, Long> recover(Request request, List<Recovery> recoveries, boolean acceptsSingleCopy)
             throws InterruptedException {
         String detail = recoveries.stream()
                 .map(recovery -> formatGroup(recovery.group()) + " from "
                         + recovery.survivor().getNodeName())
                 .collect(Collectors.joining(", ", "", acceptsSingleCopy ? "; a single copy is accepted" : ""));
         long filterVersion = fetchFilterVersion(recoveries);
+        Map<Integer, Long> stateTimesMs = new ConcurrentHashMap<>();
         LOG.warn("{} forces the recovery of: {}", request.getActor(), detail);
         CompletableFuture.allOf(recoveries.stream()
                         .map(recovery -> forceElection(recovery, filterVersion)
+                                .thenApply(response -> {
+                                    if (recovery.lossy() && recovery.group() != Topologies.COORDINATOR_GROUP) {
+                                        stateTimesMs.put(recovery.group(), response.getStateTimeMs());
+                                    }
+                                    return response.getTerm();
+                                })
                                 .thenCompose(term -> CompletableFuture.allOf(
                                         discardHistories(recovery, term),
                                         acceptsSingleCopy
@@ -210,6 +240,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                 .join();
 
         recordAction(request, "cluster force-recover", detail);
+        return stateTimesMs;
     }
 
     /**
@@ -242,11 +273,10 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                 Backend.SHARD_TIMEOUT);
     }
 
-    /** Completes with the term that the survivor leads. */
-    private CompletableFuture<Long> forceElection(Recovery recovery, long filterVersion) {
+    private CompletableFuture<ForceRecoverResponse> forceElection(Recovery recovery, long filterVersion) {
         if (!recovery.leaderless()) {
             return CompletableFuture.completedFuture(
-                    recovery.survivor().report().getTerm());
+                    ForceRecoverResponse.newBuilder().setTerm(recovery.survivor().report().getTerm()).build());
         }
         return rpc.call(
                         Topologies.getAddress(recovery.survivor().node()),
@@ -256,8 +286,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                                 .setIsComplete(!recovery.lossy())
                                 .setPrecedingFilterVersion(filterVersion)
                                 .build(),
-                        RECOVERY_TIMEOUT)
-                .thenApply(ForceRecoverResponse::getTerm);
+                        RECOVERY_TIMEOUT);
     }
 
     /** A replica that misses the request keeps its data, and {@code cluster status} then names its conflict. */

@@ -280,7 +280,11 @@ final class ClusterCommands extends BaseCommand {
                                 "damaged",
                                 "lossy",
                                 "unreachable",
-                                "discarded"));
+                                "discarded")
+                        + (plan.path("account_changes").isEmpty()
+                                ? ""
+                                : "\nThese account changes may have been lost; check and repeat them:\n"
+                                        + formatTable(plan.path("account_changes"), "address", "change", "time")));
         if (!accepted && !plan.path("groups").isEmpty()) {
             getErrorOutput()
                     .println(

@@ -69,18 +69,16 @@ final class RecoveryService {
 
     private CompletableFuture<ForceRecoverResponse> forceRecover(ForceRecoverRequest request) {
         RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
-        return CompletableFuture.runAsync(() -> prepareElection(request), Thread::startVirtualThread)
-                .thenCompose(_ -> group.forceRecover())
-                .whenComplete((_, _) -> electingGroups.remove(request.getGroup()))
-                .thenApply(_ -> ForceRecoverResponse.newBuilder()
-                        .setTerm(group.getTerm())
-                        .build());
+        return CompletableFuture.supplyAsync(() -> prepareElection(request), Thread::startVirtualThread)
+                .thenCompose(response -> group.forceRecover().thenApply(_ -> response.setTerm(group.getTerm()).build()))
+                .whenComplete((_, _) -> electingGroups.remove(request.getGroup()));
     }
 
-    private synchronized void prepareElection(ForceRecoverRequest request) {
+    private synchronized ForceRecoverResponse.Builder prepareElection(ForceRecoverRequest request) {
         electingGroups.add(request.getGroup());
         deferrals.setDeferred(request.getGroup(), expectsSecondCopy(request.getGroup()));
         shards.prepareRecovery(request);
+        return ForceRecoverResponse.newBuilder().setStateTimeMs(shards.getStateTimeMs(request.getGroup()));
     }
 
     private CompletableFuture<AcceptSingleCopyResponse> acceptSingleCopy(AcceptSingleCopyRequest request) {

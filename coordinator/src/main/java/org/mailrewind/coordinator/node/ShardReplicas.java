@@ -26,6 +26,11 @@ public interface ShardReplicas {
     /** Precedes the forced recovery that {@code request} asks for. Any thread may call, and it does not block. */
     default void prepareRecovery(ForceRecoverRequest request) {}
 
+    /** Returns the time of the last entry that a replica has applied, or zero. Any thread may call. */
+    default long getStateTimeMs(int shard) {
+        return 0;
+    }
+
     /** Precedes the discard that {@code request} asks for. Any thread may call, and it does not block. */
     default void prepareDiscard(DiscardHistoryRequest request) {}
 

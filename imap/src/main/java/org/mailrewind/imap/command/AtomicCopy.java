@@ -65,6 +65,8 @@ final class AtomicCopy {
                 || response.getCopyStatus() == CopyStatus.COPY_STATUS_SETTLING) {
             if (response.getCopyStatus() == CopyStatus.COPY_STATUS_BUSY) {
                 waitBeforeRetry(RETRY_DELAY_MS);
+            } else if (mailbox.isUndoActive()) {
+                waitBeforeRetry(0);
             }
             response = sendPage(pages);
         }
