@@ -134,9 +134,14 @@ public final class Node {
 
     /** Silently drops every packet that arrives from {@code senders}. */
     public void dropPacketsFrom(Collection<Node> senders) throws IOException {
+        dropPacketsFrom(senders, "");
+    }
+
+    /** Drops only the packets that match {@code condition}, an nftables expression. */
+    public void dropPacketsFrom(Collection<Node> senders, String condition) throws IOException {
         String hosts = senders.stream().map(Node::getHost).collect(Collectors.joining(", "));
         runNftables("add table ip fault; add chain ip fault input { type filter hook input priority 0; }; "
-                + "add rule ip fault input ip saddr { " + hosts + " } drop");
+                + "add rule ip fault input ip saddr { " + hosts + " } " + condition + " drop");
     }
 
     public void acceptAllPackets() throws IOException {

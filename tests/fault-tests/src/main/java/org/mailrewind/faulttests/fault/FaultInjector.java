@@ -45,6 +45,7 @@ public final class FaultInjector {
     private static final Duration DEMOTION_TIME = Duration.ofSeconds(13);
     private static final Duration SLOW_NODE_DETECTION_TIME = Duration.ofSeconds(5);
     private static final Duration MAX_SCRUB_REPAIR_DELAY = Duration.ofSeconds(3);
+    private static final int OVERLOAD_STALL_COUNT = 12;
     private static final Duration STUTTER_PAUSE = Duration.ofMillis(50);
     private static final List<FaultKind> OVERLAPPING_KINDS = List.of(
             FaultKind.FREEZE,
@@ -135,6 +136,14 @@ public final class FaultInjector {
             }
             case CUT_LINK -> holdPartition(List.of(node), List.of(pickNode(peers)), true, hold);
             case CUT_FRONTEND_LINKS -> holdPartition(List.of(node), sandbox.getFrontends(), true, hold);
+            case DROP_LARGE_PACKETS -> holdPacketLoss(node, others, "meta length > 1400", hold);
+            case DROP_OUTBOUND_CONNECTIONS -> holdPacketLoss(node, peers, "tcp dport " + Sandbox.RPC_PORT, hold);
+            case OVERLOAD -> {
+                for (int stall = 0; stall < OVERLOAD_STALL_COUNT; stall++) {
+                    Duration pause = Duration.ofMillis(random.nextLong(300, 1200));
+                    freezeNode(pickNode(sandbox.getStorageNodes()), () -> Waits.sleep(pause));
+                }
+            }
             case CLOCK_SKEW ->
                 skewClock(node, Duration.ofSeconds((long) Math.pow(3600, random.nextDouble())), duration);
             case LARGE_CLOCK_SKEW -> skewClock(node, Duration.ofDays(30), duration);
@@ -340,6 +349,14 @@ public final class FaultInjector {
         dropPackets(senders, receivers);
         if (bothWays) {
             dropPackets(receivers, senders);
+        }
+        hold.run();
+        healNetwork();
+    }
+
+    private void holdPacketLoss(Node sender, List<Node> receivers, String condition, Runnable hold) throws IOException {
+        for (Node receiver : receivers) {
+            receiver.dropPacketsFrom(List.of(sender), condition);
         }
         hold.run();
         healNetwork();

@@ -78,7 +78,13 @@ public enum FaultKind {
     /** The same with {@code cluster force-recover}, which may raise each UIDVALIDITY but must lose no write. */
     FORCED_RECOVERY(false),
     /** No front-end can reach the target, which the other storage nodes still reach. */
-    CUT_FRONTEND_LINKS(false);
+    CUT_FRONTEND_LINKS(false),
+    /** Other nodes receive none of the target's packets above 1,400 bytes, so only its heartbeats pass. */
+    DROP_LARGE_PACKETS(false),
+    /** Other storage nodes receive nothing on the connections that the target opens. Their own connections work. */
+    DROP_OUTBOUND_CONNECTIONS(false),
+    /** One storage node after another is stopped for about an election timeout or two. */
+    OVERLOAD(false);
 
     private final boolean applicableToFrontend;
 
