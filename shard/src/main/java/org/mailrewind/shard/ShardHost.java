@@ -1,6 +1,5 @@
 package org.mailrewind.shard;
 
-import org.mailrewind.store.kv.StorageException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -65,6 +64,7 @@ import org.mailrewind.shard.undo.warmup.UndoRehearsal;
 import org.mailrewind.shard.undo.warmup.UndoWarmUp;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.database.Database;
+import org.mailrewind.store.kv.StorageException;
 
 /**
  * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods

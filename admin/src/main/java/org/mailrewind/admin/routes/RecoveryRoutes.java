@@ -1,7 +1,5 @@
 package org.mailrewind.admin.routes;
 
-import org.mailrewind.coordinator.state.Names;
-import java.util.concurrent.ConcurrentHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
@@ -32,6 +31,7 @@ import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
 import org.mailrewind.coordinator.proto.ResumeRequest;
 import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,8 +170,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                             .ifPresent(report -> Recovery.checkSurvivorUpgraded(recovery.group(), report)));
             addLostAccountChanges(result, recover(request, recoveries, acceptsSingleCopy));
         }
-        return result
-                .put("applied", apply)
+        return result.put("applied", apply)
                 .put(
                         "risk",
                         RISK
@@ -204,10 +203,14 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
                     backend.query(Backend.createQuery(Subject.SUBJECT_AUDIT)).getAuditEntriesList(),
                     stateTimesMs,
                     backend.getShardCount());
-            result.set("account_changes", Json.toArray(changes, change -> Json.createObject()
-                    .put("address", change.address())
-                    .put("change", change.change())
-                    .put("time", Names.formatTime(change.timeMs()))));
+            result.set(
+                    "account_changes",
+                    Json.toArray(
+                            changes,
+                            change -> Json.createObject()
+                                    .put("address", change.address())
+                                    .put("change", change.change())
+                                    .put("time", Names.formatTime(change.timeMs()))));
         } catch (UnavailableException e) {
             LOG.warn("The coordinator has no leader, so the lost account changes are not listed; see `audit list`");
         }
@@ -275,18 +278,19 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
 
     private CompletableFuture<ForceRecoverResponse> forceElection(Recovery recovery, long filterVersion) {
         if (!recovery.leaderless()) {
-            return CompletableFuture.completedFuture(
-                    ForceRecoverResponse.newBuilder().setTerm(recovery.survivor().report().getTerm()).build());
+            return CompletableFuture.completedFuture(ForceRecoverResponse.newBuilder()
+                    .setTerm(recovery.survivor().report().getTerm())
+                    .build());
         }
         return rpc.call(
-                        Topologies.getAddress(recovery.survivor().node()),
-                        NodeMethods.FORCE_RECOVER,
-                        ForceRecoverRequest.newBuilder()
-                                .setGroup(recovery.group())
-                                .setIsComplete(!recovery.lossy())
-                                .setPrecedingFilterVersion(filterVersion)
-                                .build(),
-                        RECOVERY_TIMEOUT);
+                Topologies.getAddress(recovery.survivor().node()),
+                NodeMethods.FORCE_RECOVER,
+                ForceRecoverRequest.newBuilder()
+                        .setGroup(recovery.group())
+                        .setIsComplete(!recovery.lossy())
+                        .setPrecedingFilterVersion(filterVersion)
+                        .build(),
+                RECOVERY_TIMEOUT);
     }
 
     /** A replica that misses the request keeps its data, and {@code cluster status} then names its conflict. */

@@ -70,7 +70,8 @@ final class RecoveryService {
     private CompletableFuture<ForceRecoverResponse> forceRecover(ForceRecoverRequest request) {
         RaftGroup<?, ?> group = reconciler.getGroup(request.getGroup());
         return CompletableFuture.supplyAsync(() -> prepareElection(request), Thread::startVirtualThread)
-                .thenCompose(response -> group.forceRecover().thenApply(_ -> response.setTerm(group.getTerm()).build()))
+                .thenCompose(response -> group.forceRecover()
+                        .thenApply(_ -> response.setTerm(group.getTerm()).build()))
                 .whenComplete((_, _) -> electingGroups.remove(request.getGroup()));
     }
 

@@ -39,7 +39,9 @@ class DemotedReplicaTest {
         cluster.waitForValues("a");
         cluster.waitForMarkerRemoval();
         demoted.kill();
-        waitUntil("the demotion", () -> cluster.waitForLeader().group.getStatus().learners().equals(List.of(demoted.address)));
+        waitUntil(
+                "the demotion",
+                () -> cluster.waitForLeader().group.getStatus().learners().equals(List.of(demoted.address)));
         cluster.append("b");
         failed.kill();
     }
@@ -57,7 +59,9 @@ class DemotedReplicaTest {
         assertThat(Epochs.getEpoch(survivor.group.getTerm())).isZero();
         failed.start();
         cluster.waitForValues("a", "b", "c");
-        waitUntil("three voters", () -> cluster.waitForLeader().group.getStatus().voters().size() == 3);
+        waitUntil(
+                "three voters",
+                () -> cluster.waitForLeader().group.getStatus().voters().size() == 3);
     }
 
     @Test
@@ -68,7 +72,8 @@ class DemotedReplicaTest {
 
         var _ = survivor.group.resumeFromMajority();
 
-        assertThat(LeaderHandOver.waitUntil(survivor.group::isLeader, Duration.ofSeconds(2))).isFalse();
+        assertThat(LeaderHandOver.waitUntil(survivor.group::isLeader, Duration.ofSeconds(2)))
+                .isFalse();
         assertThat(survivor.group.getStatus().voters()).contains(failed.address);
     }
 
