@@ -34,11 +34,12 @@ record VoterReplacement(NodeContext context, Incarnation<?, ?> replica) {
             return;
         }
         Map<NodeAddress, ReplicaReport> reports = probeRunningPeers(membership);
-        Optional<NodeAddress> learner = membership.learners().stream()
-                .filter(reports::containsKey)
-                .filter(peer -> reports.get(peer).isIntact()
-                        && Epochs.isSameEpoch(reports.get(peer).term(), replica.node.getTerm()))
-                .max(Comparator.comparing(peer -> reports.get(peer).lastEntry()));
+        Optional<NodeAddress> learner = reports.entrySet().stream()
+                .filter(report -> membership.learners().contains(report.getKey())
+                        && report.getValue().isIntact()
+                        && Epochs.isSameEpoch(report.getValue().term(), replica.node.getTerm()))
+                .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaReport::lastEntry)))
+                .map(Map.Entry::getKey);
         if (learner.isEmpty() || membership.voters().stream().anyMatch(reports::containsKey)) {
             return;
         }
