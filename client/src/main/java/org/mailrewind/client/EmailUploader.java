@@ -3,14 +3,12 @@ package org.mailrewind.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.UploadChunk;
 import org.mailrewind.model.ContentDigest;
 import org.mailrewind.model.MemoryBudget;
@@ -22,14 +20,12 @@ public final class EmailUploader {
 
     private static final int MAX_CHUNKS_IN_FLIGHT = 4;
     private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(30);
-    private static final SecureRandom UPLOAD_IDS = new SecureRandom();
 
     private final MailboxClient client;
     private final String address;
     private final List<ByteBuffer> parts;
     private final boolean shared;
     private final int sizeBytes;
-    private final long uploadId = UPLOAD_IDS.nextLong();
     private volatile boolean hasFailed;
 
     private EmailUploader(MailboxClient client, String address, List<ByteBuffer> parts, boolean shared) {
@@ -77,6 +73,7 @@ public final class EmailUploader {
     }
 
     private CompletableFuture<EmailContent> uploadContent() {
+        UploadProgress progress = client.startUpload(address, shared, parts);
         return MemoryBudget.PROCESS
                 .reserve(
                         address,
@@ -85,49 +82,53 @@ public final class EmailUploader {
                 .exceptionally(refusal -> {
                     throw new UnavailableException(String.valueOf(refusal.getMessage()), false);
                 })
-                .thenCompose(memory -> uploadChunks().whenComplete((_, _) -> memory.close()))
+                .thenCompose(memory -> uploadChunks(progress).whenComplete((_, _) -> memory.close()))
                 .thenApply(_ -> EmailContent.newBuilder()
                         .setSizeBytes(sizeBytes)
                         .setShared(shared)
-                        .setUploadId(uploadId)
+                        .setUploadId(progress.uploadId())
                         .build());
     }
 
     /** The first chunk goes alone, because it is the one that an overloaded cluster refuses. */
-    private CompletableFuture<Void> uploadChunks() {
+    private CompletableFuture<Void> uploadChunks(UploadProgress progress) {
         return CompletableFuture.completedFuture(0)
-                .thenCompose(this::uploadChunk)
+                .thenCompose(index -> uploadChunk(progress, index))
                 .thenCompose(_ -> CompletableFuture.allOf(IntStream.rangeClosed(1, MAX_CHUNKS_IN_FLIGHT)
-                        .mapToObj(this::uploadChunksFrom)
+                        .mapToObj(index -> uploadChunksFrom(progress, index))
                         .toArray(CompletableFuture[]::new)));
     }
 
     /** Uploads the chunk at {@code index} and every {@link #MAX_CHUNKS_IN_FLIGHT}-th after it, one at a time. */
-    private CompletableFuture<Void> uploadChunksFrom(int index) {
+    private CompletableFuture<Void> uploadChunksFrom(UploadProgress progress, int index) {
         if (hasFailed || index * CHUNK_SIZE_BYTES >= sizeBytes) {
             return CompletableFuture.completedFuture(null);
         }
-        return uploadChunk(index)
+        return uploadChunk(progress, index)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         hasFailed = true;
                     }
                 })
-                .thenCompose(_ -> uploadChunksFrom(index + MAX_CHUNKS_IN_FLIGHT));
+                .thenCompose(_ -> uploadChunksFrom(progress, index + MAX_CHUNKS_IN_FLIGHT));
     }
 
-    private CompletableFuture<MailboxResponse> uploadChunk(int index) {
+    private CompletableFuture<?> uploadChunk(UploadProgress progress, int index) {
+        if (progress.storedIndexes().contains(index)) {
+            return CompletableFuture.completedFuture(null);
+        }
         byte[] data = copyChunk(index);
         UploadChunk.Builder chunk = UploadChunk.newBuilder()
-                .setUploadId(uploadId)
+                .setUploadId(progress.uploadId())
                 .setShared(shared)
                 .setIndex(index)
                 .setData(UnsafeByteOperations.unsafeWrap(data))
                 .setDigest(ContentDigest.computeDigest(data));
         return client.call(MailboxRequest.newBuilder()
-                .setAddress(address)
-                .setUploadChunk(chunk)
-                .build());
+                        .setAddress(address)
+                        .setUploadChunk(chunk)
+                        .build())
+                .thenRun(() -> progress.storedIndexes().add(index));
     }
 
     /** A request can outlive its caller's buffer in a send queue, so it holds its own bytes. */

@@ -1,6 +1,8 @@
 package org.mailrewind.client;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -35,6 +37,11 @@ public interface MailboxClient {
     /** Returns for how long a caller of this client may wait for something else, if it would like {@code timeout}. */
     default Duration limitTimeout(Duration timeout) {
         return timeout;
+    }
+
+    /** Returns the upload to which the concatenation of {@code parts} goes. It may have some of the chunks already. */
+    default UploadProgress startUpload(String address, boolean shared, List<ByteBuffer> parts) {
+        return UploadProgress.createEmpty();
     }
 
     /**

@@ -6,11 +6,15 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +23,7 @@ import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.UploadChunk;
 
 class EmailUploaderTest {
     private static final int PREFIX_SIZE_BYTES = 10;
@@ -45,6 +50,34 @@ class EmailUploaderTest {
         }
     }
 
+    @Test
+    void retriesDuringAnUndoContinueTheUploadOfTheSameBytes() {
+        AtomicLong nowNanos = new AtomicLong();
+        List<UploadChunk> chunks = new ArrayList<>();
+        MailboxClient slowClient = request -> {
+            nowNanos.addAndGet(Duration.ofMillis(500).toNanos());
+            chunks.add(request.getUploadChunk());
+            return CompletableFuture.completedFuture(MailboxResponse.getDefaultInstance());
+        };
+        Function<byte[], CompletableFuture<EmailContent>> attemptUpload = email -> EmailUploader.upload(
+                new UploadDeadline(slowClient, () -> true, nowNanos::get),
+                "retried@example.org",
+                ByteBuffer.wrap(email));
+        byte[] email = new byte[10 * EmailUploader.CHUNK_SIZE_BYTES];
+        byte[] otherEmail = email.clone();
+        otherEmail[otherEmail.length - 1]++;
+        assertThat(attemptUpload.apply(otherEmail)).isCompletedExceptionally();
+        chunks.clear();
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(attemptUpload.apply(email)).isCompletedExceptionally();
+        }
+        long uploadId = attemptUpload.apply(email).join().getUploadId();
+
+        assertThat(chunks).allMatch(chunk -> chunk.getUploadId() == uploadId);
+        assertThat(chunks).map(UploadChunk::getIndex).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
     @ParameterizedTest
     @CsvSource({"900, ''", "400, PT1.2S"})
     void storingCommandGetsTheRemainingTimeOrIsRefused(long chunkMs, String expectedTimeout) {
@@ -64,7 +97,7 @@ class EmailUploaderTest {
             }
         };
         MailboxClient client = new UploadDeadline(slowClient, () -> true, nowNanos::get);
-        EmailContent content = EmailUploader.upload(client, "a@example.org", ByteBuffer.allocate(300_000))
+        EmailContent content = EmailUploader.upload(client, chunkMs + "@example.org", ByteBuffer.allocate(300_000))
                 .join();
 
         CompletableFuture<MailboxResponse> stored = client.call(MailboxRequest.newBuilder()

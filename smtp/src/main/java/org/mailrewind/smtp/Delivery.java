@@ -201,7 +201,11 @@ final class Delivery {
     }
 
     private CompletableFuture<?> storeGroup(List<Copy> group) {
-        if (group.size() > 1 && !isAbandoned()) {
+        // A shared upload has no trace headers, so a retry can continue it.
+        boolean mayBeInterrupted = content.remaining() > EmailUploader.CHUNK_SIZE_BYTES
+                && server.client().isUndoActive()
+                && server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
+        if ((group.size() > 1 || mayBeInterrupted) && !isAbandoned()) {
             CompletableFuture<EmailContent> upload = EmailUploader.uploadShared(
                     uploadClient, group.getFirst().recipient.mailbox(), content);
             group.forEach(copy -> copy.sharedUpload = upload);
