@@ -26,4 +26,5 @@ Detectors and residuals are one growing entry per shard's repair; without memory
 
 The cached result is the filters' whole part of the command. It needs no invalidation: the state machine already refuses a command whose
 filter version, script position, folder tests or `duplicate` tests are outdated, and the leader then drops the result.
+It outlives the email's storage, because an SMTP client repeats a transaction for all recipients.
 A change of leader loses it, which costs the sender one more retry.

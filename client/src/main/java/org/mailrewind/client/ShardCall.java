@@ -20,6 +20,9 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     private static final long MAX_RETRY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    private static final long PROGRESS_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_PROGRESS_EXTENSION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     final CompletableFuture<R> result = new CompletableFuture<>();
     /** No attempt starts after this time. */
     long deadlineNanos;
@@ -38,7 +41,7 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     Transfer transfer;
 
     /** After this time without an answer, the route checks whether another replica leads. */
-    final long suspectNanos;
+    long suspectNanos;
 
     /** The write's request sequence, or zero. */
     final long sequence;
@@ -52,6 +55,12 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     /** A refused call is not repeated this close to its deadline, at which an unanswered attempt would make its outcome unknown. */
     private long retryMarginNanos;
+
+    /** Reports of progress extend the call until this time. */
+    private final long progressDeadlineNanos;
+
+    /** When the leader last reported progress, or null. */
+    private @Nullable Long progressNanos;
 
     String lastError = "it has no leader";
 
@@ -82,6 +91,7 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
         this.deadlineNanos = deadlineNanos;
         this.answerDeadlineNanos = deadlineNanos;
         this.resolutionDeadlineNanos = deadlineNanos;
+        progressDeadlineNanos = deadlineNanos + MAX_PROGRESS_EXTENSION_NANOS;
     }
 
     /** Gives the call another {@link ShardClient#MAILBOX_TIMEOUT} if it has expired with an unknown outcome. */
@@ -100,8 +110,19 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
         retryMarginNanos = Math.max(retryMarginNanos, Math.min(MAX_RETRY_MARGIN_NANOS, (deadlineNanos - nowNanos) / 6));
     }
 
+    /** Notes that the leader is still working on the request. A leader that then falls silent has the usual timeout. */
+    void recordProgress(long nowNanos) {
+        progressNanos = nowNanos;
+        suspectNanos = nowNanos + PROGRESS_POLL_INTERVAL_NANOS + ShardClient.MAILBOX_SUSPECT_DELAY.toNanos();
+        if (nowNanos - progressDeadlineNanos < 0) {
+            deadlineNanos = nowNanos + ShardClient.MAILBOX_TIMEOUT.toNanos();
+            answerDeadlineNanos = answerDeadlineNanos - deadlineNanos > 0 ? answerDeadlineNanos : deadlineNanos;
+        }
+    }
+
     boolean canRetry(long nowNanos) {
-        return deadlineNanos - nowNanos > (unresolvedAttemptCount == 0 ? retryMarginNanos : 0);
+        return (progressNanos == null || nowNanos - progressNanos >= PROGRESS_POLL_INTERVAL_NANOS)
+                && deadlineNanos - nowNanos > (unresolvedAttemptCount == 0 ? retryMarginNanos : 0);
     }
 
     CompletableFuture<R> send(RpcClient rpc, NodeAddress node, long nowNanos) {

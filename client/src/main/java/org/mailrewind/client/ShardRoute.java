@@ -292,6 +292,9 @@ final class ShardRoute {
                 call.target = null;
                 call.lastError = failure.getMessage();
             }
+            if (failure.getIsInProgress()) {
+                call.recordProgress(nanoClock.getAsLong());
+            }
             if (!leaderLost) {
                 call.recordRefusal(nanoClock.getAsLong());
             }

@@ -103,6 +103,29 @@ class ShardRouteTest {
     }
 
     @Test
+    void repeatsACallThatIsInProgressForAMinute() {
+        MailboxResponse.Builder progress = createFailure(FailureCode.FAILURE_CODE_OVERLOADED).toBuilder();
+        progress.getFailureBuilder().setIsInProgress(true);
+        CompletableFuture<MailboxResponse> result = startWrite();
+        rpc.takeCall(FIRST).response().complete(progress.build());
+        tickAt(1);
+        assertThat(rpc.sentCalls).isEmpty();
+
+        long nowNanos = 0;
+        while (!result.isDone()) {
+            nowNanos += Duration.ofMillis(200).toNanos();
+            tickAt(nowNanos);
+            if (!rpc.sentCalls.isEmpty()) {
+                rpc.takeCall(FIRST).response().complete(progress.build());
+            }
+        }
+
+        assertThat(Duration.ofNanos(nowNanos).toSeconds()).isBetween(60L, 65L);
+        assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown())
+                .isFalse();
+    }
+
+    @Test
     void doesNotRepeatACancelledCall() {
         CompletableFuture<MailboxResponse> result = startWrite(call -> call.resolutionDeadlineNanos = 1L << 40);
         rpc.takeCall(FIRST).response().complete(createFailure(FailureCode.FAILURE_CODE_OVERLOADED));

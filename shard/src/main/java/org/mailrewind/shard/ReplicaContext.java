@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.FollowerMessage;
+import org.mailrewind.shard.replica.FilterScheduler;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
 import org.mailrewind.shard.undo.worker.ShardContext;
 import org.mailrewind.store.ShardView;
@@ -20,10 +22,13 @@ final class ReplicaContext implements ShardContext {
             RpcMethod.of("shard.CallFollower", FollowerMessage.parser(), FollowerMessage.parser());
 
     private final RpcClient rpcClient;
+    private final FilterScheduler filterScheduler;
     private final ShardReplica replica;
     private final NodeAddress nodeAddress;
 
-    ReplicaContext(ShardReplica replica, NodeAddress nodeAddress, RpcClient rpcClient) {
+    ReplicaContext(
+            ShardReplica replica, NodeAddress nodeAddress, RpcClient rpcClient, FilterScheduler filterScheduler) {
+        this.filterScheduler = filterScheduler;
         this.rpcClient = rpcClient;
         this.replica = replica;
         this.nodeAddress = nodeAddress;
@@ -96,6 +101,11 @@ final class ReplicaContext implements ShardContext {
                 .setPayload(request)
                 .build();
         return rpcClient.call(follower, CALL_FOLLOWER, message, timeout).thenApply(FollowerMessage::getPayload);
+    }
+
+    @Override
+    public void reportSlowFilter(Address address) {
+        filterScheduler.reportSlowFilter(MailboxId.of(address), address.value());
     }
 
     @Override

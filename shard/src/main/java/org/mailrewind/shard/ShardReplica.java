@@ -110,7 +110,8 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
         damagedValues = new DamagedValues(
                 new ValueRepairer(this, raftNode.getAddress(), this::findStartedGroup, resources),
                 this::rebuildIfCorrupt);
-        undo = factory.create(new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient));
+        undo = factory.create(
+                new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient, resources.filterScheduler));
         stateMachine = openStateMachine();
         database.findOpenFailure().ifPresent(_ -> resources.corruptions.increment());
         mailboxService = new MailboxService(this, resources);

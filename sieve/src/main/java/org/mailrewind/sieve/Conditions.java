@@ -66,6 +66,7 @@ final class Conditions {
         int maxComparedBytes = isEquality && options.getCollation() != Collation.ASCII_NUMERIC
                 ? otherKeys.stream().mapToInt(String::length).max().orElse(0)
                 : Integer.MAX_VALUE;
+        long stepsPerValue = countNumericKeySteps(options, otherKeys);
         List<Condition> conditions = new ArrayList<>();
         for (int sourceId : Arrays.stream(sourceIds).distinct().toArray()) {
             if (!substrings.isEmpty()) {
@@ -74,7 +75,8 @@ final class Conditions {
             if (options.getMatchType() == MatchType.MATCHES && sources.getFirst() instanceof BodySource) {
                 otherKeys.forEach(key -> conditions.add(matchBodyPattern(plan, sourceId, options.getCollation(), key)));
             } else if (!otherKeys.isEmpty()) {
-                conditions.add(evaluation -> matchesAny(evaluation, sourceId, matcher, stepsPerByte, maxComparedBytes));
+                conditions.add(evaluation ->
+                        matchesAny(evaluation, sourceId, matcher, stepsPerByte, maxComparedBytes, stepsPerValue));
             }
         }
         return anyOf(conditions);
@@ -88,7 +90,7 @@ final class Conditions {
                 .limit(MAX_PREFILTERS_PER_KEY)
                 .forEach(literal -> steps.add(plan.addPrefilter(sourceId, collation, literal)));
         steps.add(evaluation -> matchesAny(
-                evaluation, sourceId, pattern::matches, WildcardPattern.countStepsPerByte(key), Integer.MAX_VALUE));
+                evaluation, sourceId, pattern::matches, WildcardPattern.countStepsPerByte(key), Integer.MAX_VALUE, 0));
         return allOf(steps);
     }
 
@@ -102,15 +104,24 @@ final class Conditions {
         };
     }
 
+    /** Returns the steps per value for reading the digits of {@code keys}, which a numeric comparison does whatever the value's length. */
+    static long countNumericKeySteps(MatchOptions options, List<String> keys) {
+        return options.getCollation() == Collation.ASCII_NUMERIC
+                ? keys.stream().mapToInt(String::length).max().orElse(0)
+                : 0;
+    }
+
     private static boolean matchesAny(
             Evaluation evaluation,
             int sourceId,
             Predicate<ByteRange> matcher,
             long stepsPerByte,
-            int maxComparedBytes) {
+            int maxComparedBytes,
+            long stepsPerValue) {
         for (ByteRange value : evaluation.getValues(sourceId)) {
-            evaluation.addSteps(
-                    Evaluation.STEPS_PER_VALUE + stepsPerByte * Math.min(value.getLength(), maxComparedBytes));
+            evaluation.addSteps(Evaluation.STEPS_PER_VALUE
+                    + stepsPerValue
+                    + stepsPerByte * (1L + Math.min(value.getLength(), maxComparedBytes)));
             if (matcher.test(value)) {
                 return true;
             }

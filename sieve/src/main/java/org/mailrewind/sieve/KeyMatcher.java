@@ -51,6 +51,7 @@ interface KeyMatcher {
         long stepsPerByte = options.getMatchType() == MatchType.IS
                 ? 1
                 : keys.stream().mapToLong(WildcardPattern::countStepsPerByte).sum();
+        long stepsPerValue = Conditions.countNumericKeySteps(options, keys);
         return options.getMatchType() == MatchType.COUNT
                 ? (values, evaluation) -> matcher.test(ByteRange.of(Long.toString(values.mapToLong(_ -> {
                             evaluation.addSteps(1);
@@ -59,6 +60,7 @@ interface KeyMatcher {
                         .sum())))
                 : (values, evaluation) -> values.anyMatch(value -> {
                     evaluation.addMatchSteps(value, stepsPerByte);
+                    evaluation.addSteps(stepsPerValue);
                     return matcher.test(value);
                 });
     }

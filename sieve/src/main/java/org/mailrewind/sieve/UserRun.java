@@ -35,8 +35,7 @@ final class UserRun {
         this.context = context;
         this.memory = memory;
         hasLevel5 = context.level().isAtLeast(FeatureLevel.RELEASE_0_5);
-        maxMemoryBytes =
-                Math.max(UserScript.MIN_RUN_MEMORY_BYTES, UserScript.RUN_MEMORY_PER_EMAIL_BYTE * emailSizeBytes);
+        maxMemoryBytes = UserScript.computeMaxRunMemoryBytes(emailSizeBytes);
     }
 
     long getTimeMs() {

@@ -27,10 +27,11 @@ public final class UserScript {
      */
     public static final long MAX_STEP_COUNT = 500_000_000;
 
-    /** A run may allocate this much, or {@link #RUN_MEMORY_PER_EMAIL_BYTE} times the email's size if that is more. */
+    /** See {@link #computeMaxRunMemoryBytes}. */
     public static final long MIN_RUN_MEMORY_BYTES = 32 << 20;
 
-    public static final int RUN_MEMORY_PER_EMAIL_BYTE = 6;
+    /** What one reservation can take of a heap of 512 MiB. */
+    private static final long MODERATE_RUN_MEMORY_BYTES = 144 << 20;
 
     /** The names that one run may test with {@code mailboxexists}. */
     public static final int MAX_FOLDER_TEST_COUNT = 1024;
@@ -118,6 +119,15 @@ public final class UserScript {
                 steps,
                 maxStepCount,
                 (reader, plan) -> new UserScript(reader, plan, level));
+    }
+
+    /**
+     * Returns what a run may allocate. One body transform needs up to 6 times the email's size, which the documented heap
+     * has for the largest email. A smaller email may take twice that, for several transforms.
+     */
+    static long computeMaxRunMemoryBytes(long emailSizeBytes) {
+        return Math.max(
+                6 * emailSizeBytes, Math.clamp(12 * emailSizeBytes, MIN_RUN_MEMORY_BYTES, MODERATE_RUN_MEMORY_BYTES));
     }
 
     /** Returns the names that {@code require} accepts. */

@@ -109,6 +109,15 @@ class UserScriptTest {
         return runScript(text, createInput(EMAIL));
     }
 
+    @Test
+    void severalBodyTransformsFitTheMemoryLimit() throws SieveSyntaxException {
+        SieveInput input = createInput("Content-Type: text/html; charset=tis-620\n\n" + "\u00a1".repeat(4 << 20));
+
+        assertThat(runScript("anyof (body :text \"x\", body :raw \"x\", body :content \"\" \"x\")", input)
+                        .error())
+                .isNull();
+    }
+
     private static String describeActions(ScriptResult result) {
         return Stream.concat(
                         result.targets().stream().map(SieveTarget::folder),

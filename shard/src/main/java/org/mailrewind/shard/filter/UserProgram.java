@@ -58,26 +58,15 @@ public final class UserProgram implements AutoCloseable {
      * Returns the program of {@code source}, which can include {@code scripts}. Throws as {@link FilterCache#acquireProgram} does.
      *
      * @param level the shard's level at the delivery, which selects the limits and the semantics of the run
+     * @param steps gets the steps of loading and running it, and may throw
      */
-    public static UserProgram loadSource(String source, ScriptSet scripts, ScriptTable table, FeatureLevel level) {
-        return new UserProgram("", source, scripts, table, level, _ -> {});
+    public static UserProgram loadSource(
+            String source, ScriptSet scripts, ScriptTable table, FeatureLevel level, LongConsumer steps) {
+        return new UserProgram("", source, scripts, table, level, steps);
     }
 
     /** Like {@link #loadSource}. Returns null if none of {@code scripts} is active. */
-    public static @Nullable UserProgram loadActive(ScriptSet scripts, ScriptTable table, FeatureLevel level) {
-        return loadActive(scripts, table, level, _ -> {});
-    }
-
-    /**
-     * Returns the program of the live timeline, or null if there is none.
-     *
-     * @param steps gets the steps of loading and running it, and may throw
-     */
-    public static @Nullable UserProgram loadCurrent(ScriptTable table, FeatureLevel level, LongConsumer steps) {
-        return loadActive(table.readCurrentSet(), table, level, steps);
-    }
-
-    private static @Nullable UserProgram loadActive(
+    public static @Nullable UserProgram loadActive(
             ScriptSet scripts, ScriptTable table, FeatureLevel level, LongConsumer steps) {
         ScriptEntry active = ScriptSets.findScript(scripts, scripts.getActiveName());
         return active == null

@@ -12,7 +12,7 @@ import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.replica.FilterScheduler.DeliveryKey;
 
 /**
- * The results of long filter runs whose emails have not been stored yet. The newest result always stays, which a cache
+ * The results of the filter runs that have outlasted a request. The newest result always stays, which a cache
  * that admits by frequency would not promise. Thread-safe.
  */
 final class FilterResults {

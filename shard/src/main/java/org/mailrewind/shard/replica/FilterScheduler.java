@@ -13,9 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
+import org.mailrewind.client.proto.Failure;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
@@ -46,7 +49,7 @@ public final class FilterScheduler implements AutoCloseable {
 
     private static final int MAX_RUNS_PER_MAILBOX = 64;
 
-    /** A waiting request occupies its front-end's window, so those for a mailbox's further runs are refused at once. */
+    /** A waiting request occupies its front-end's window and a connection of the sender, so those for a mailbox's further runs are refused. */
     private static final int MAX_AWAITED_RUNS_PER_MAILBOX = 4;
 
     private static final Duration MIN_WAIT = Duration.ofMillis(100);
@@ -80,10 +83,18 @@ public final class FilterScheduler implements AutoCloseable {
         }
     }
 
-    /** @param waitDeadline until when a request waits for the result, or null if none does */
+    /**
+     * @param waitDeadline until when a request waits for the result, or null if none does
+     * @param holdsSender whether the front-end goes on asking for the result, instead of deferring the email
+     */
     private record Run(
             CompletableFuture<MailboxCommand> result,
-            @Nullable RequestDeadline waitDeadline) {}
+            @Nullable RequestDeadline waitDeadline,
+            boolean holdsSender) {
+        boolean hasOutlastedRequest() {
+            return waitDeadline == null || waitDeadline.getRemainingTime().isNegative();
+        }
+    }
 
     private final WorkerPool filterPool;
     private final WorkerPool slowFilterPool;
@@ -142,14 +153,17 @@ public final class FilterScheduler implements AutoCloseable {
         return result == null ? null : CompletableFuture.completedFuture(result);
     }
 
-    /** Queues {@code task}. The future fails with {@link OverloadedException} if the result would be too late for the request. */
+    /** Queues {@code task}. The future fails with OVERLOADED if the result would be too late for the request. */
     public CompletableFuture<MailboxCommand> startRun(DeliveryKey key, MailboxRequest request, Task task) {
+        boolean isAwaited = sequencer.countTasks(key.mailbox()) < MAX_AWAITED_RUNS_PER_MAILBOX;
         Run run = new Run(
                 new CompletableFuture<>(),
-                sequencer.countTasks(key.mailbox()) < MAX_AWAITED_RUNS_PER_MAILBOX
+                isAwaited
                         ? RequestDeadline.after(
                                 ShardClient.getAnswerTimeout(request).dividedBy(2))
-                        : null);
+                        : null,
+                // A deferral would waste the upload.
+                isAwaited || request.getDeliver().getContent().hasUploadId());
         Run concurrentRun = runsByKey.putIfAbsent(key, run);
         if (concurrentRun != null) {
             return awaitResult(concurrentRun);
@@ -160,7 +174,9 @@ public final class FilterScheduler implements AutoCloseable {
                 .whenComplete((result, failure) -> {
                     requestMemory.close();
                     if (failure == null) {
-                        results.putResult(key, result);
+                        if (run.hasOutlastedRequest()) {
+                            results.putResult(key, result);
+                        }
                         runsByKey.remove(key);
                         run.result().complete(result);
                     } else {
@@ -171,7 +187,7 @@ public final class FilterScheduler implements AutoCloseable {
         return awaitResult(run);
     }
 
-    /** Call it once the state machine has accepted the result, or has found it outdated. */
+    /** Call it if the result is outdated. That of a stored email stays, because an SMTP client repeats a transaction for all recipients. */
     public void removeResult(DeliveryKey key) {
         results.removeResult(key);
     }
@@ -187,7 +203,11 @@ public final class FilterScheduler implements AutoCloseable {
                 .orTimeout(waitNanos, TimeUnit.NANOSECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException
-                                ? new OverloadedException("the email is still being filtered")
+                                ? new RefusedException(Failure.newBuilder()
+                                        .setCode(FailureCode.FAILURE_CODE_OVERLOADED)
+                                        .setMessage("the email is still being filtered")
+                                        .setIsInProgress(run.holdsSender())
+                                        .build())
                                 : failure));
     }
 
@@ -198,7 +218,7 @@ public final class FilterScheduler implements AutoCloseable {
             if (!StepAllowance.ExceededException.isCauseOf(failure)) {
                 return CompletableFuture.failedFuture(failure);
             }
-            slowAddresses.put(mailbox, request.getAddress());
+            reportSlowFilter(mailbox, request.getAddress());
             return runOnPool(slowFilterPool, mailbox, request, task, new StepAllowance(Long.MAX_VALUE));
         });
     }
@@ -227,16 +247,21 @@ public final class FilterScheduler implements AutoCloseable {
             long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
             if (cpuNanos.get(mailbox, _ -> new AtomicLong()).addAndGet(usedNanos)
                     > WARNING_CPU_TIME_PER_MINUTE.toNanos()) {
-                slowAddresses.put(mailbox, address);
+                reportSlowFilter(mailbox, address);
             }
         }
+    }
+
+    public void reportSlowFilter(MailboxId mailbox, String address) {
+        slowAddresses.put(mailbox, address);
     }
 
     /** Names the mailboxes whose filters have recently been slow. */
     public List<String> listWarnings() {
         return slowAddresses.asMap().values().stream()
                 .sorted()
-                .map(address -> "filtering the mail of " + address + " is slow, which delays that mailbox's deliveries;"
+                .map(address -> "filtering the mail of " + address
+                        + " is slow, which delays that mailbox's deliveries and undos;"
                         + " look for :regex keys and long variables in `sieve get " + address
                         + "` and in the site filter")
                 .toList();

@@ -82,8 +82,9 @@ final class DeliveryFilter {
         Verdict siteVerdict = scripts.getCurrentPosition() != 0 && level.isAtLeast(FeatureLevel.RELEASE_0_5)
                 ? Deliveries.resolveMissingFolders(command.getVerdict(), this::testFolder)
                 : command.getVerdict();
-        try (UserProgram program =
-                FilterChain.reachesUser(siteVerdict) ? UserProgram.loadCurrent(scripts, level, userSteps) : null) {
+        try (UserProgram program = FilterChain.reachesUser(siteVerdict)
+                ? UserProgram.loadActive(scripts.readCurrentSet(), scripts, level, userSteps)
+                : null) {
             if (program != null) {
                 runUserScript(program, siteVerdict);
             }

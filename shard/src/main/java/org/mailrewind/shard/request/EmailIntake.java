@@ -70,10 +70,16 @@ final class EmailIntake {
                 .thenCompose(command -> {
                     // The caller would not learn that the email is stored, and would send it again.
                     deadline.checkNotExpired();
+                    // A replay runs the filters as of the level at the delivery's position.
+                    if (key != null && key.level() != replica.getFeatureLevel()) {
+                        throw new OverloadedException("the feature level rose while the email was filtered");
+                    }
                     return replica.getProposer().submit(command, Proposer.Priority.WRITE, id);
                 })
                 .thenCompose(result -> {
-                    if (key != null) {
+                    // The same bytes of an anonymous email may be a new email at once.
+                    if (key != null
+                            && (result instanceof Retry || request.getDeliver().getAnonymous())) {
                         resources.filterScheduler.removeResult(key);
                     }
                     if (result instanceof MailboxResponse response) {

@@ -46,6 +46,7 @@ final class CostlyScriptGenerator {
             "if header :regex 'a' '^b#' {}",
             "if header :is 'a' '#' {}",
             "if header :is :comparator 'i;ascii-numeric' 'a' ['#', '7'] {}",
+            "if header :is :comparator 'i;ascii-numeric' 'a' '" + "0".repeat(150_000) + "#' {}",
             "if header :count 'eq' ['a', 'a', 'a'] '#${e}' {}",
             "if header :contains ['a', 'to'] 'x#' {}",
             "if header :matches 'a' '*" + "1".repeat(60) + "x#*?' {}",

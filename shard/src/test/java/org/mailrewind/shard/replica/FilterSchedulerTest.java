@@ -11,16 +11,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.OverloadedException;
 import org.mailrewind.shard.filter.StepAllowance;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.replica.FilterScheduler.DeliveryKey;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class FilterSchedulerTest {
     private static final MailboxCommand RESULT =
             MailboxCommand.newBuilder().setFilterVersion(7).build();
@@ -28,6 +28,7 @@ final class FilterSchedulerTest {
     private final FilterScheduler scheduler = new FilterScheduler(1);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final AtomicInteger startedCount = new AtomicInteger();
+    private final AtomicInteger unblockedCount = new AtomicInteger();
 
     @AfterEach
     void closeScheduler() {
@@ -37,11 +38,16 @@ final class FilterSchedulerTest {
 
     @Test
     void retryGetsTheResultOfARunThatOutlastedItsRequest() {
-        assertThatThrownBy(() -> startBlockedRun(1, "a", 0).join()).hasCauseInstanceOf(OverloadedException.class);
+        assertThatThrownBy(() -> startBlockedRun(1, "a", 0).join())
+                .cause()
+                .isInstanceOfSatisfying(
+                        RefusedException.class,
+                        refusal -> assertThat(refusal.getFailure().getIsInProgress())
+                                .isTrue());
         release.complete(null);
 
-        assertThat(awaitResult(createKey(1, "a"))).isEqualTo(RESULT);
-        assertThat(startedCount).hasValue(1);
+        assertThat(runWithRetries(1, "a")).isEqualTo(RESULT);
+        assertThat(unblockedCount).hasValue(0);
         assertThat(scheduler.findRun(createKey(1, "b"))).isNull();
         scheduler.removeResult(createKey(1, "a"));
         assertThat(scheduler.findRun(createKey(1, "a"))).isNull();
@@ -52,13 +58,11 @@ final class FilterSchedulerTest {
         for (int index = 0; index < 10; index++) {
             var _ = startBlockedRun(1, "email" + index, 0);
         }
-        var _ = scheduler.startRun(createKey(2, "a"), createRequest(2, "a"), (_, _) -> RESULT);
-
-        assertThat(awaitResult(createKey(2, "a"))).isEqualTo(RESULT);
+        assertThat(runWithRetries(2, "a")).isEqualTo(RESULT);
         assertThat(startedCount).hasValueLessThan(2);
         assertThat(scheduler.listWarnings()).isEmpty();
         release.complete(null);
-        assertThat(awaitResult(createKey(1, "email9"))).isEqualTo(RESULT);
+        assertThat(runWithRetries(1, "email9")).isEqualTo(RESULT);
     }
 
     @Test
@@ -66,11 +70,10 @@ final class FilterSchedulerTest {
         for (int mailbox = 1; mailbox <= 4; mailbox++) {
             var _ = startBlockedRun(mailbox, "a", 400_000_000);
         }
-        var _ = scheduler.startRun(createKey(5, "a"), createRequest(5, "a"), (_, _) -> RESULT);
-        assertThat(awaitResult(createKey(5, "a"))).isEqualTo(RESULT);
+        assertThat(runWithRetries(5, "a")).isEqualTo(RESULT);
 
         release.complete(null);
-        assertThat(awaitResult(createKey(1, "a"))).isEqualTo(RESULT);
+        assertThat(runWithRetries(1, "a")).isEqualTo(RESULT);
         assertThat(scheduler.listWarnings()).anyMatch(warning -> warning.contains("user1@example.org"));
     }
 
@@ -109,12 +112,20 @@ final class FilterSchedulerTest {
         });
     }
 
-    private MailboxCommand awaitResult(DeliveryKey key) {
+    /** Repeats an attempt, whose own run would not block. */
+    private MailboxCommand runWithRetries(int mailbox, String fingerprint) {
+        DeliveryKey key = createKey(mailbox, fingerprint);
         while (true) {
             try {
-                return Objects.requireNonNull(scheduler.findRun(key)).join();
+                return Objects.requireNonNullElseGet(
+                                scheduler.findRun(key),
+                                () -> scheduler.startRun(key, createRequest(mailbox, fingerprint), (_, _) -> {
+                                    unblockedCount.incrementAndGet();
+                                    return RESULT;
+                                }))
+                        .join();
             } catch (CompletionException e) {
-                assertThat(e).hasCauseInstanceOf(OverloadedException.class);
+                assertThat(e).hasCauseInstanceOf(RefusedException.class);
             }
         }
     }

@@ -2,18 +2,26 @@ package org.mailrewind.shard.undo;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.sieve.UserScript;
 import org.mailrewind.store.FilterUsage;
+import org.mailrewind.store.StoredMailbox;
 
 /** The limits of one delivery, across the scripts that it includes. */
 class UserFilterLimitTest extends UserFilterFixture {
@@ -129,6 +137,48 @@ class UserFilterLimitTest extends UserFilterFixture {
         assertThat(countQueuedMail()).isEqualTo(maxCount);
         assertThat(listMessages()).containsExactly("INBOX: email" + maxCount);
         assertThat(runUndo(createFilterRepair("keep;")).getChanges()).isZero();
+    }
+
+    @Test
+    void repeatOfAStoredEmailGetsTheResultOfItsLongRun() {
+        putScript("main", "require \"date\";" + createSlowRules(40));
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("a");
+        long firstRunTimeMs = readLastRun().getTimeMs();
+        long firstVersion = readMailbox(Requests.ADDRESS, StoredMailbox::getVersion);
+        deliverWithRetries("a");
+
+        assertThat(readMailbox(Requests.ADDRESS, StoredMailbox::getVersion)).isGreaterThan(firstVersion);
+        assertThat(readLastRun().getTimeMs()).isEqualTo(firstRunTimeMs).isPositive();
+    }
+
+    @Test
+    void stoppedReplayCancelsTheScript() {
+        putScript("main", createSlowRules(1));
+        call(Requests.start().setActivateScript("main"));
+        activateFilter("discard;");
+        deliverEmail("a");
+        ResolvedRepair repair = ResolvedRepair.newBuilder()
+                .setUndo(1)
+                .setLastFilterVersion(1)
+                .setRulesVersion(
+                        RulesVersion.forFeatureLevel(FeatureLevel.LATEST).getStoredNumber())
+                .setRepair(createFilterRepair("keep;"))
+                .build();
+
+        assertThatThrownBy(() -> readMailbox(
+                        Requests.ADDRESS,
+                        mailbox -> new MailboxReplayer(
+                                        ShardPlan.createForRepair(mailbox.getShard(), repair),
+                                        new Address(Requests.ADDRESS),
+                                        mailbox)
+                                .catchUp(mailbox, () -> true)))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    /** Each rule takes about 10 million steps. */
+    private static String createSlowRules(int count) {
+        return "set \"a\" \"" + "a".repeat(4096) + "\";" + "if string :regex \"${a}\" \"a.{0,800}b\" {}".repeat(count);
     }
 
     private void assertIncludesFail(String commands, String expectedError) {

@@ -145,8 +145,8 @@ public final class UserFilterDiffBuilder {
         if (!newActions.isEmpty()) {
             FeatureLevel level = mailbox.getShard().getFeatureLevel();
             try (UserProgram present = installedSource == null
-                    ? UserProgram.loadActive(planned, table, level)
-                    : UserProgram.loadSource(installedSource, planned, table, level)) {
+                    ? UserProgram.loadActive(planned, table, level, newPlan.steps)
+                    : UserProgram.loadSource(installedSource, planned, table, level, newPlan.steps)) {
                 if (present != null) {
                     long lostPosition = readLostPosition();
                     newActions.forEach((key, position) -> addLateForward(key, position, present, lostPosition));

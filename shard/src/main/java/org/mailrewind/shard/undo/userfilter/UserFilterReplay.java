@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -76,6 +77,9 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     final ScriptPlan scripts;
 
+    /** Gets the steps of the scripts' runs, and may throw to cancel one. */
+    final LongConsumer steps;
+
     /** By email id. Holds each email that this plan would lose if its outgoing mail were not sent. */
     final Long2ObjectMap<Fallback> fallbacksByEmail = new Long2ObjectOpenHashMap<>(0);
 
@@ -105,7 +109,8 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     private @Nullable UserProgram leasedProgram;
 
-    public UserFilterReplay(ShardPlan plan, IdTracker ids) {
+    public UserFilterReplay(ShardPlan plan, IdTracker ids, LongConsumer steps) {
+        this.steps = steps;
         this.plan = plan;
         this.ids = ids;
         scripts = new ScriptPlan(plan);
@@ -332,8 +337,8 @@ public final class UserFilterReplay implements UserFilterPlan {
             ScriptTable table = new ScriptTable(getMailbox());
             ScriptSet set = scripts.getDeliveryTimeline().getScripts(table, position);
             leasedProgram = userFilterUndo == 0
-                    ? UserProgram.loadActive(set, table, key.level())
-                    : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), set, table, key.level());
+                    ? UserProgram.loadActive(set, table, key.level(), steps)
+                    : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), set, table, key.level(), steps);
             programKey = key;
         }
         return leasedProgram;

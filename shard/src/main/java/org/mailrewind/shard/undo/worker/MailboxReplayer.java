@@ -73,6 +73,7 @@ public final class MailboxReplayer {
     private final boolean hasCutoverInWindow;
     private final long initialCutover;
 
+    private final ScriptWork scriptWork = new ScriptWork();
     private final Set<String> matchedClients = new TreeSet<>();
 
     /**
@@ -106,8 +107,8 @@ public final class MailboxReplayer {
         ReplayPlan replayPlan =
                 plan.getReplayPlan(address).limitToHorizon(mailbox.getHorizon().position());
         List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(replayPlan.getStartPosition());
-        this.oldFilter = new PlanFilter(plan, replayPlan);
-        this.newFilter = new PlanFilter(plan, replayPlan);
+        this.oldFilter = new PlanFilter(plan, replayPlan, scriptWork);
+        this.newFilter = new PlanFilter(plan, replayPlan, scriptWork);
         this.hasCutoverInWindow =
                 layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
         this.replay =
@@ -144,6 +145,9 @@ public final class MailboxReplayer {
      */
     public long catchUp(StoredMailbox mailbox, BooleanSupplier isCancelled) {
         version = mailbox.getVersion();
+        if (mailbox.head.scriptPosition != 0 || plan.hasUserFilter()) {
+            scriptWork.setCancellationCheck(isCancelled);
+        }
         if (version <= replay.getLastPosition()) {
             return 0;
         }
@@ -280,6 +284,11 @@ public final class MailboxReplayer {
 
     public List<UnchangedEmail> listUnchangedEmails() {
         return replay.listUnchangedEmails();
+    }
+
+    /** See {@link ScriptWork#isSlow}. */
+    boolean hasSlowScript() {
+        return scriptWork.isSlow();
     }
 
     public long getVerbCount() {

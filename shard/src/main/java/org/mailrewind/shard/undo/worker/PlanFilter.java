@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class PlanFilter implements RepairFilter {
     final VerdictTally verdicts = new VerdictTally();
 
     private final ShardPlan plan;
+    private final LongConsumer scriptSteps;
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
     private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(0);
@@ -43,11 +45,12 @@ final class PlanFilter implements RepairFilter {
     private @Nullable RepairEvaluator evaluator;
     private LongSet previouslyChangedEmailIds = LongSets.EMPTY_SET;
 
-    PlanFilter(ShardPlan plan, ReplayPlan mailboxPlan) {
+    PlanFilter(ShardPlan plan, ReplayPlan mailboxPlan, LongConsumer scriptSteps) {
+        this.scriptSteps = scriptSteps;
         this.plan = plan;
         this.repairedIds = new RepairedIds(mailboxPlan);
         // A dormant mailbox has no catch-up, and its diff must still install the repair's script.
-        this.userFilter = plan.hasUserFilter() ? new UserFilterReplay(plan, repairedIds) : null;
+        this.userFilter = plan.hasUserFilter() ? new UserFilterReplay(plan, repairedIds, scriptSteps) : null;
     }
 
     /** @param changedEmailIds the emails that earlier cutovers changed, whose recorded verdicts no longer tell whether they will change again */
@@ -55,7 +58,7 @@ final class PlanFilter implements RepairFilter {
         evaluator = new RepairEvaluator(plan, live, repairedIds);
         previouslyChangedEmailIds = changedEmailIds;
         if (userFilter == null && live.getMailbox().head.scriptPosition != 0) {
-            userFilter = new UserFilterReplay(plan, repairedIds);
+            userFilter = new UserFilterReplay(plan, repairedIds, scriptSteps);
         }
         if (userFilter != null) {
             userFilter.beginCatchUp(live.getMailbox(), live::getReader);

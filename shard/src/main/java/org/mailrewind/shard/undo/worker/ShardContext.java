@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.undo.state.CutoverOutcome;
@@ -58,4 +59,7 @@ public interface ShardContext {
 
     /** Takes the replica out of service if {@code failure} was caused by corrupt data. */
     void reportIfCorrupt(Throwable failure);
+
+    /** Names the mailbox in the node's warnings, if it has any, so that an operator can skip it. */
+    default void reportSlowFilter(Address address) {}
 }

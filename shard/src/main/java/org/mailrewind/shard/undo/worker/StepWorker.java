@@ -281,6 +281,9 @@ public final class StepWorker {
 
         /** Accounts for a running replay's memory and time, and returns whether it must be cancelled. */
         private boolean checkProgress(MailboxWork work, long maxBytes) {
+            if (work.replayer.hasSlowScript()) {
+                shard.reportSlowFilter(work.replayer.getAddress());
+            }
             work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
             awaitAllowance();
             return isStopped.getAsBoolean()
