@@ -23,8 +23,8 @@ undo was rejected: a routine cancellation would have silently ended the hold. `u
 
 **Cause.** Only the coordinator's directive pins history, and a shard took its silence for the absence of undos.
 
-**Fix.** A shard's horizon advances only within 5 s of a heartbeat that the coordinator's leader has answered, and that answer lists the shards
-which an open undo may have omitted. Waiting only once, when a leader starts, was rejected: a shard that is cut off from the coordinator keeps its leader.
+**Fix.** A shard's horizon advances only within 5 s of a heartbeat that the coordinator's leader has answered, and that answer lists the open undos
+that may have omitted shards. A shard that lacks one of those waits for it. Waiting only once, when a leader starts, was rejected: a shard that is cut off from the coordinator keeps its leader.
 
 **Cost.** Nothing expires while the coordinator is unreachable, even above the budget. The retention clock makes up for that at its next step.
 

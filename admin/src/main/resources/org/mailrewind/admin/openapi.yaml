@@ -1052,6 +1052,7 @@ components:
             mailboxes_done: {type: integer}
             mailboxes_total: {type: integer}
             mailboxes_different: {type: integer}
+            shortened_mailboxes: {type: array, description: Verified only from a later point, items: {properties: {address: {type: string}, error: {type: string}}}}
             differences: {type: array, items: {properties: {address: {type: string}, changes: {type: integer}}}}
     Report:
       properties:

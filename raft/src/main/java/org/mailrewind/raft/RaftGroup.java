@@ -48,7 +48,7 @@ public interface RaftGroup<A, R> {
         return Long.MAX_VALUE;
     }
 
-    /** Like {@link #getSpareDiskBytes}, above the whole reserve: what ordinary proposals can still use. */
+    /** Like {@link #getSpareDiskBytes}, above the whole reserve, and for the best quorum even if this leader is not in it. */
     default long getWritableDiskBytes() {
         return Long.MAX_VALUE;
     }

@@ -13,8 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.AdminServer;
@@ -258,7 +259,7 @@ final class StorageNode {
         }
 
         @Override
-        public void setExpiryPause(IntPredicate isPaused) {
+        public void setExpiryPause(BiPredicate<Integer, LongPredicate> isPaused) {
             host.setExpiryPause(isPaused);
         }
 

@@ -21,8 +21,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -301,8 +302,8 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
-    /** Makes each shard keep all of its history while {@code isPaused} holds for its number. */
-    public void setExpiryPause(IntPredicate isPaused) {
+    /** Makes each shard keep all of its history while {@code isPaused} holds for its number and its test of whether it has an undo. */
+    public void setExpiryPause(BiPredicate<Integer, LongPredicate> isPaused) {
         resources.isExpiryPaused = isPaused;
     }
 

@@ -271,6 +271,7 @@ final class UndoJson {
                 .put("mailboxes_done", verification.getMailboxesDone())
                 .put("mailboxes_total", verification.getMailboxesTotal())
                 .put("mailboxes_different", differentCount)
+                .<ObjectNode>set("shortened_mailboxes", describeErrors(verification.getShortenedMailboxesList()))
                 .set(
                         "differences",
                         Json.toArray(verification.getTotals().getMostChangedList(), UndoJson::describeMailboxTotal));

@@ -67,6 +67,11 @@ final class UndoText {
                 + RescanText.formatSummary(undo.path("rescan"))
                 + formatUnrepairedMailboxes(undo)
                 + formatSection("Failed mailboxes", undo.path("failed_mailboxes"), "address", "error")
+                + formatSection(
+                        "Verified only from a later point",
+                        undo.path("verification").path("shortened_mailboxes"),
+                        "address",
+                        "error")
                 + formatSection("Differences", undo.path("verification").path("differences"), "address", "changes")
                 + describeNextStep(undo);
     }

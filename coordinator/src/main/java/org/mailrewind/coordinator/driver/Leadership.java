@@ -3,12 +3,12 @@ package org.mailrewind.coordinator.driver;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.mailrewind.client.ControlClient;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.coordinator.placement.LostPlacements;
@@ -177,10 +177,9 @@ final class Leadership {
                     .setUndoRunning(States.listPendingUndos(state).stream().anyMatch(UndoDirectives::isRunning));
             States.listOpenUndos(state).stream()
                     .filter(Undo::getAllowsUnavailable)
-                    .flatMapToInt(undo -> IntStream.of(
-                            UndoDirectives.listShards(undo, state.getTopology().getShardsCount())))
-                    .distinct()
-                    .forEach(response::addAwaitedShards);
+                    .forEach(undo -> Arrays.stream(UndoDirectives.listShards(
+                                    undo, state.getTopology().getShardsCount()))
+                            .forEach(response.addDegradedUndosBuilder().setUndo(undo.getId())::addShards));
         }
         if (state.getTopology().getEpoch() > report.getEpoch()) {
             response.setTopology(encodeTopology(state.getTopology()));

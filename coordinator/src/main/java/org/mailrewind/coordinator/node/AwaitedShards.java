@@ -1,8 +1,10 @@
 package org.mailrewind.coordinator.node;
 
-import java.util.Set;
+import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.coordinator.proto.DegradedUndo;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
 
 /**
@@ -13,7 +15,7 @@ final class AwaitedShards {
     /** An undo omits no shard that has been silent for less. */
     private static final long MAX_AGE_MS = 5_000;
 
-    private record Answer(Set<Integer> shards, long requestedMs) {}
+    private record Answer(List<DegradedUndo> undos, long requestedMs) {}
 
     private final LongSupplier monotonicMs;
     private volatile @Nullable Answer latest;
@@ -24,14 +26,15 @@ final class AwaitedShards {
 
     /** @param requestedMs when the heartbeat was sent */
     void adoptResponse(HeartbeatResponse leaderResponse, long requestedMs) {
-        latest = new Answer(Set.copyOf(leaderResponse.getAwaitedShardsList()), requestedMs);
+        latest = new Answer(leaderResponse.getDegradedUndosList(), requestedMs);
     }
 
-    /** Returns true unless the coordinator's leader has just denied it. */
-    boolean mayBeAwaited(int shard) {
+    /** Returns true unless the coordinator's leader has just named only undos that the shard has. */
+    boolean mayBeAwaited(int shard, LongPredicate hasUndo) {
         Answer answer = latest;
         return answer == null
                 || monotonicMs.getAsLong() - answer.requestedMs() > MAX_AGE_MS
-                || answer.shards().contains(shard);
+                || answer.undos().stream()
+                        .anyMatch(undo -> undo.getShardsList().contains(shard) && !hasUndo.test(undo.getUndo()));
     }
 }

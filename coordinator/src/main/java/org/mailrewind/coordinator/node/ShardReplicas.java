@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.mailrewind.client.proto.Gap;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
@@ -37,8 +38,8 @@ public interface ShardReplicas {
     /** Makes a shard refuse its clients' writes as retryable, or ends that. It holds for later starts of the replica too. */
     default void setWritesDeferred(int shard, boolean isDeferred) {}
 
-    /** Makes each shard keep all of its history while {@code isPaused} holds for its number. Any thread may test that. */
-    default void setExpiryPause(IntPredicate isPaused) {}
+    /** Makes each shard keep all of its history while {@code isPaused} holds for its number and its test of whether it has an undo. Any thread may test that. */
+    default void setExpiryPause(BiPredicate<Integer, LongPredicate> isPaused) {}
 
     /** Stops a replica if it runs, and returns the term of its last log entry. */
     default long stop(int shard) throws IOException {

@@ -21,6 +21,7 @@ import org.mailrewind.coordinator.placement.InitialTopology;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorRequest;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
+import org.mailrewind.coordinator.proto.DegradedUndo;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.NodeRole;
@@ -79,8 +80,14 @@ class CoordinatorTest {
         NodeReport report =
                 NodeReport.newBuilder().setDescription(NODES.getFirst()).build();
 
-        assertThat(coordinator.handleHeartbeat(report).join().getAwaitedShardsList())
-                .isEqualTo(allowsUnavailable ? List.of(0) : List.of());
+        assertThat(coordinator.handleHeartbeat(report).join().getDegradedUndosList())
+                .isEqualTo(
+                        allowsUnavailable
+                                ? List.of(DegradedUndo.newBuilder()
+                                        .setUndo(1)
+                                        .addShards(0)
+                                        .build())
+                                : List.of());
     }
 
     @Test

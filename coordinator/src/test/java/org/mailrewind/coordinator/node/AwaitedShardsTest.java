@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.mailrewind.coordinator.proto.DegradedUndo;
 import org.mailrewind.coordinator.proto.HeartbeatResponse;
 
 class AwaitedShardsTest {
@@ -11,13 +12,18 @@ class AwaitedShardsTest {
     @Test
     void onlyARecentAnswerLetsAShardExpireHistory() {
         AwaitedShards awaited = new AwaitedShards(() -> nowMs);
-        assertThat(awaited.mayBeAwaited(1)).isTrue();
+        assertThat(awaited.mayBeAwaited(1, _ -> false)).isTrue();
 
-        awaited.adoptResponse(HeartbeatResponse.newBuilder().addAwaitedShards(2).build(), nowMs);
-        assertThat(awaited.mayBeAwaited(1)).isFalse();
-        assertThat(awaited.mayBeAwaited(2)).isTrue();
+        awaited.adoptResponse(
+                HeartbeatResponse.newBuilder()
+                        .addDegradedUndos(DegradedUndo.newBuilder().setUndo(7).addShards(2))
+                        .build(),
+                nowMs);
+        assertThat(awaited.mayBeAwaited(1, _ -> false)).isFalse();
+        assertThat(awaited.mayBeAwaited(2, undo -> undo == 6)).isTrue();
+        assertThat(awaited.mayBeAwaited(2, undo -> undo == 7)).isFalse();
 
         nowMs += 6_000;
-        assertThat(awaited.mayBeAwaited(1)).isTrue();
+        assertThat(awaited.mayBeAwaited(1, _ -> false)).isTrue();
     }
 }

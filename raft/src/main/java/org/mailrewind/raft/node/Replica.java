@@ -101,15 +101,20 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public long getSpareDiskBytes() {
-        return Optional.ofNullable(supervisor.getRunning())
-                .map(Incarnation::getServingLeadership)
-                .map(Leadership::computeQuorumSpareBytes)
-                .orElse(0L);
+        return measureAsLeader(Leadership::computeQuorumSpareBytes);
     }
 
     @Override
     public long getWritableDiskBytes() {
-        return getSpareDiskBytes() - context.disk().getMinFreeBytes();
+        return measureAsLeader(Leadership::computeBestQuorumSpareBytes)
+                - context.disk().getMinFreeBytes();
+    }
+
+    private long measureAsLeader(Function<Leadership, Long> measure) {
+        return Optional.ofNullable(supervisor.getRunning())
+                .map(Incarnation::getServingLeadership)
+                .map(measure)
+                .orElse(0L);
     }
 
     @Override

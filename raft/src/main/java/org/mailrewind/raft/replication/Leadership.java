@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.concurrent.Workers;
@@ -172,19 +173,32 @@ public final class Leadership {
 
     /** Returns the largest {@link DiskState#spareBytes} that the leader and a quorum have. */
     public long computeQuorumSpareBytes() {
+        return Math.min(computeBestQuorumSpareBytes(), context.disk().getState().spareBytes());
+    }
+
+    /** Returns the largest {@link DiskState#spareBytes} that a responsive quorum has, with or without the leader. */
+    public long computeBestQuorumSpareBytes() {
         Membership membership = node.getMembership();
-        long followerBytes = membership.listAllVoters().stream()
-                .mapToLong(voter -> getFollower(voter).disk().spareBytes())
-                .filter(bytes -> hasResponsiveQuorum(membership, disk -> disk.spareBytes() >= bytes))
+        ToLongFunction<NodeAddress> getSpareBytes = voter -> (voter.equals(context.address())
+                        ? context.disk().getState()
+                        : getFollower(voter).disk())
+                .spareBytes();
+        return membership.listAllVoters().stream()
+                .mapToLong(getSpareBytes)
+                .filter(bytes ->
+                        membership.hasQuorum(voter -> isResponsive(voter) && getSpareBytes.applyAsLong(voter) >= bytes))
                 .max()
                 .orElse(0);
-        return Math.min(followerBytes, context.disk().getState().spareBytes());
+    }
+
+    private boolean isResponsive(NodeAddress peer) {
+        return getFollower(peer).silentTicks() <= 2L * getTimeoutTicks(peer);
     }
 
     /** The leader counts as responsive, with {@link DiskState#UNKNOWN}. */
     private boolean hasResponsiveQuorum(Membership membership, Predicate<DiskState> condition) {
-        return membership.hasQuorum(peer -> getFollower(peer).silentTicks() <= 2L * getTimeoutTicks(peer)
-                && condition.test(getFollower(peer).disk()));
+        return membership.hasQuorum(
+                peer -> isResponsive(peer) && condition.test(getFollower(peer).disk()));
     }
 
     /**

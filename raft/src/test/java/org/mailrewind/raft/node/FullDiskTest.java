@@ -114,6 +114,18 @@ class FullDiskTest {
     }
 
     @Test
+    void writableBytesAreThoseOfAQuorumThatNeedNotIncludeTheLeader() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            Node leader = cluster.waitForLeader();
+            leader.freeBytes = DISK_RESERVE_BYTES + 1000;
+            cluster.listOthers(leader).forEach(node -> node.freeBytes = DISK_RESERVE_BYTES + 2000);
+
+            waitUntil(
+                    "the followers' space", () -> cluster.waitForLeader().group.getWritableDiskBytes() == 2000);
+        }
+    }
+
+    @Test
     void unflushedBytesCountAgainstTheReserve() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1, NO_DEMOTION)) {
             Node node = cluster.waitForLeader();

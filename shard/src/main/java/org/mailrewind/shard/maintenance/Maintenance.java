@@ -24,6 +24,7 @@ import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.shard.undo.state.RescanRows;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.CopyStage;
 import org.mailrewind.store.PendingTask;
 import org.mailrewind.store.ShardView;
@@ -195,7 +196,10 @@ public final class Maintenance {
                     resources.options.retentionWindow(),
                     resources.options.retentionBudgetBytes(),
                     () -> replica.getGroup().getWritableDiskBytes(),
-                    () -> resources.isExpiryPaused.test(replica.getShard()),
+                    shard -> resources.isExpiryPaused.test(
+                            replica.getShard(),
+                            undo -> UndoRows.findState(shard, undo).getSequence() != 0
+                                    || UndoRows.findCommitted(shard, undo) != null),
                     nowMs);
             retention = schedule;
         }

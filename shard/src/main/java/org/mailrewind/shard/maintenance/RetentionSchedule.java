@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
@@ -48,7 +48,7 @@ final class RetentionSchedule {
     private final long windowMs;
     private final long budgetBytes;
     private final LongSupplier writableDiskBytes;
-    private final BooleanSupplier isPaused;
+    private final Predicate<ShardReader> isPaused;
     private final long advanceIntervalMs;
     private final long sweepIntervalMs;
     private long lastAdvanceMs;
@@ -74,7 +74,11 @@ final class RetentionSchedule {
      * @param isPaused returns whether the horizon must stay where it is
      */
     RetentionSchedule(
-            Duration window, long budgetBytes, LongSupplier writableDiskBytes, BooleanSupplier isPaused, long nowMs) {
+            Duration window,
+            long budgetBytes,
+            LongSupplier writableDiskBytes,
+            Predicate<ShardReader> isPaused,
+            long nowMs) {
         this.writableDiskBytes = writableDiskBytes;
         this.isPaused = isPaused;
         nextSurveyMs = nowMs;
@@ -128,7 +132,7 @@ final class RetentionSchedule {
                     ? null
                     : Command.newBuilder().setReclaim(reclaim);
         }
-        if (nowMs - lastAdvanceMs < advanceIntervalMs || isPaused.getAsBoolean()) {
+        if (nowMs - lastAdvanceMs < advanceIntervalMs || isPaused.test(shard)) {
             survey = null;
             return null;
         }
@@ -212,10 +216,11 @@ final class RetentionSchedule {
                 .setOverBudget(true);
         long mailboxLimitMs = Math.min(limitMs, shard.getTimeMs() - minWindowMs);
         List<HistoryPin> pins = shard.listPins();
-        shares.excessiveBytesByMailbox().forEach((id, sizeBytes) -> {
+        shares.shares().forEach(share -> {
+            MailboxId id = share.mailbox();
             PinLimits limits = PinLimits.forMailbox(shard, id, MailboxHorizons.get(shard, id), pins);
-            long position =
-                    findAffordablePosition(shard, limits.horizon(), (double) shares.shareBytes() / (double) sizeBytes);
+            long position = findAffordablePosition(
+                    shard, limits.horizon(), (double) share.allowedBytes() / (double) share.sizeBytes());
             long timeMs = Math.min(findUnpinnedTimeMs(limits, position), mailboxLimitMs);
             if (timeMs > limits.horizon().timeMs()) {
                 advance.addMailboxHorizonsBuilder().setMailboxId(id.value()).setTimeMs(timeMs);

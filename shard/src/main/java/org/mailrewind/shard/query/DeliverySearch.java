@@ -15,6 +15,7 @@ import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.store.HeaderCursor;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
@@ -26,16 +27,17 @@ final class DeliverySearch {
     private final FindDeliveries request;
     private final String messageId;
     private final MailboxScan scan;
-    private final long startPosition;
+    private final long sincePosition;
     private final PriorityQueue<DeliveryKey> newest = new PriorityQueue<>(DeliveryKeys.OLDEST_FIRST);
 
     private DeliverySearch(ShardReader shard, FindDeliveries request) {
         this.request = request;
         this.messageId = stripBrackets(request.getMessageId());
         this.scan = new MailboxScan(shard);
-        this.startPosition = request.getSinceMs() <= shard.getHorizonMs()
-                ? shard.getHorizonPosition()
-                : shard.getPositionBefore(request.getSinceMs());
+        this.sincePosition =
+                request.getSinceMs() <= MailboxHorizons.findOldest(shard).timeMs()
+                        ? 0
+                        : shard.getPositionBefore(request.getSinceMs());
     }
 
     static ControlResponse run(ShardReader shard, FindDeliveries request, ByteString page) {
@@ -48,7 +50,8 @@ final class DeliverySearch {
     }
 
     private long searchMailbox(StoredAccount account, StoredMailbox mailbox, long offset) {
-        long position = Math.max(offset, startPosition);
+        long position =
+                Math.max(offset, Math.max(sincePosition, mailbox.getHorizon().position()));
         if (mailbox.getVersion() <= position
                 || (request.getDomainsCount() > 0
                         && !DomainNames.contains(

@@ -9,7 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
@@ -45,8 +46,8 @@ public final class NodeResources implements AutoCloseable {
     /** The shards that defer writes, because a forced recovery has left them one copy. */
     public final Set<Integer> deferringShards = ConcurrentHashMap.newKeySet();
 
-    /** By shard: whether an undo may need history that it has not pinned. */
-    public volatile IntPredicate isExpiryPaused = _ -> false;
+    /** By shard, given the undos that it has: whether an undo may need history that it has not pinned. */
+    public volatile BiPredicate<Integer, LongPredicate> isExpiryPaused = (_, _) -> false;
 
     public final LoginProofs loginProofs = new LoginProofs();
     public final ClockQuorum clockQuorum;

@@ -311,7 +311,7 @@ class RetentionScheduleTest {
     }
 
     private RetentionSchedule createSchedule(Duration window) {
-        return new RetentionSchedule(window, BUDGET_BYTES, () -> writableDiskBytes, () -> isPaused, 0);
+        return new RetentionSchedule(window, BUDGET_BYTES, () -> writableDiskBytes, _ -> isPaused, 0);
     }
 
     private List<String> listWarnings(ShardWriter shard) {

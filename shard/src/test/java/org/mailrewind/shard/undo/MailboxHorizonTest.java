@@ -12,6 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.DeliveryKey;
+import org.mailrewind.client.proto.FindDeliveries;
+import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
@@ -55,6 +58,11 @@ class MailboxHorizonTest extends UndoFixture {
         expireUntil(markTime());
 
         assertThat(readMailbox(OTHER_ADDRESS, StoredMailbox::getVerbCount)).isZero();
+        assertThat(call(ControlRequest.newBuilder()
+                                .setFindDeliveries(FindDeliveries.newBuilder().setLimit(10)))
+                        .getDeliveriesList())
+                .extracting(DeliveryKey::getAddress)
+                .containsExactly(ADDRESS);
         assertThatThrownBy(() -> replayUndo(createFilterRepair("keep;"))).hasMessageContaining("older than");
         selectMailbox(ADDRESS);
         runUndo(createFilterRepair("keep;"));
@@ -141,11 +149,7 @@ class MailboxHorizonTest extends UndoFixture {
     void shortenedMailboxIsRepairedFromItsOwnHorizonAndReported(boolean isSwept) throws InterruptedException {
         long horizonMs = markTime();
         deliverEmail("letter");
-        submitAdvance(AdvanceHorizon.newBuilder()
-                .setWindowMs(LONG_WINDOW_MS)
-                .addMailboxHorizons(MailboxHorizon.newBuilder()
-                        .setMailboxId(MailboxId.of(new Address(ADDRESS)).value())
-                        .setTimeMs(horizonMs)));
+        shortenMailbox(horizonMs);
         if (isSwept) {
             sweepShard();
         }
@@ -162,6 +166,26 @@ class MailboxHorizonTest extends UndoFixture {
         assertThat(countOtherMessages()).isEqualTo(3);
         runUndo(Repair.newBuilder().addRevertedUndos(directive.getUndo()));
         assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void reportOfAShortenedMailboxDoesNotDenyItsChanges() throws InterruptedException {
+        runUndo(createFilterRepair("keep;"));
+        shortenMailbox(markTime());
+        sweepShard();
+        InspectUndo.Builder inspection =
+                InspectUndo.newBuilder().setUndo(directive.getUndo()).setAddress(ADDRESS);
+
+        assertThatThrownBy(() -> call(ControlRequest.newBuilder().setInspectUndo(inspection)))
+                .hasMessageContaining("reclaimed");
+    }
+
+    private void shortenMailbox(long horizonMs) {
+        submitAdvance(AdvanceHorizon.newBuilder()
+                .setWindowMs(LONG_WINDOW_MS)
+                .addMailboxHorizons(MailboxHorizon.newBuilder()
+                        .setMailboxId(MailboxId.of(new Address(ADDRESS)).value())
+                        .setTimeMs(horizonMs)));
     }
 
     private void commitWithSkip() {

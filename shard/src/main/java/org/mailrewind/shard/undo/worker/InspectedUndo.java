@@ -28,9 +28,7 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
         if ((committed == null && !isOpen)
                 || repair.getRewindPosition()
                         < Points.findHorizon(view, repair.getScope()).position()) {
-            throw new RefusedException(
-                    FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
-                    "undo " + Diffs.formatUndoId(undo) + " was aborted, or its history has been reclaimed");
+            throw createExpiredRefusal(undo);
         }
         if (isOpen && RescanRows.isPending(state)) {
             throw new RefusedException(
@@ -38,6 +36,22 @@ record InspectedUndo(UndoState state, ResolvedRepair repair, boolean isOpen, Sha
                     "the rescan of undo " + Diffs.formatUndoId(undo) + " has not finished; see `undo status`");
         }
         return new InspectedUndo(state, repair, isOpen, ShardPlan.createForRepair(view, repair));
+    }
+
+    /** Refuses a mailbox whose own horizon has passed the commit, so that it would seem unchanged. */
+    void checkRetained(StoredMailbox mailbox) {
+        long horizonPosition = mailbox.getHorizon().position();
+        if (!isOpen
+                && horizonPosition > repair.getRewindPosition()
+                && horizonPosition >= repair.getCutoverEndPosition()) {
+            throw createExpiredRefusal(repair.getUndo());
+        }
+    }
+
+    private static RefusedException createExpiredRefusal(long undo) {
+        return new RefusedException(
+                FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
+                "undo " + Diffs.formatUndoId(undo) + " was aborted, or its history has been reclaimed");
     }
 
     /** Returns the position of the mailbox's Cutover for this undo, or zero. */

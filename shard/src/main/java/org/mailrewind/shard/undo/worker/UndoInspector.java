@@ -100,6 +100,7 @@ public final class UndoInspector {
     private UndoMailboxView describe() {
         InspectedUndo undo = InspectedUndo.read(view, request.getUndo());
         ResolvedRepair repair = undo.repair();
+        undo.checkRetained(mailbox);
         long cutoverPosition = undo.findCutoverPosition(mailbox);
         HistoryRecord cutover =
                 cutoverPosition == 0 ? null : mailbox.getHistory().find(cutoverPosition);
