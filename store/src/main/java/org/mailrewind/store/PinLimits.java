@@ -10,16 +10,17 @@ public record PinLimits(ShardReader shard, Horizon horizon, List<HistoryPin> pin
      * Returns the limits of the shard's horizon on its way to {@code targetPosition}. A committed undo of some mailboxes stops
      * it only while the undo's own span holds the target, which keeps its revert possible without a scope. The spans that this
      * one overlaps hold only their mailboxes, so a series of small undos cannot stop the shard's retention.
+     *
+     * @param minPosition such an undo that starts earlier holds only its mailboxes too; not before the shard's horizon
      */
-    public static PinLimits forShard(ShardReader shard, long targetPosition) {
-        Horizon horizon = shard.getHorizon();
+    public static PinLimits forShard(ShardReader shard, long targetPosition, long minPosition) {
         return new PinLimits(
                 shard,
-                horizon,
+                shard.getHorizon(),
                 shard.listPins().stream()
                         .filter(pin -> pin.mailboxes() == null
                                 || (pin.to() != Long.MAX_VALUE
-                                        && pin.from() >= horizon.position()
+                                        && pin.from() >= minPosition
                                         && pin.contains(targetPosition)))
                         .toList());
     }

@@ -255,7 +255,7 @@ final class RetentionSchedule {
         SortedMap<Long, Long> reclaimableBytesByPosition = new TreeMap<>();
         long sizeBytes = shard.getRetainedBytes() - shares.sumExcessBytes();
         for (Map.Entry<Long, Long> deletion : deletedBytesByPosition.entrySet()) {
-            long position = PinLimits.forShard(shard, deletion.getKey()).findUnpinnedPosition(deletion.getKey());
+            long position = PinLimits.forShard(shard, deletion.getKey(), shard.getHorizonPosition()).findUnpinnedPosition(deletion.getKey());
             if (position > oldestPosition) {
                 break;
             }
@@ -279,7 +279,7 @@ final class RetentionSchedule {
     private long findAffordableHorizonMs(ShardReader shard, long sizeBytes) {
         long position = findAffordablePosition(
                 shard, shard.getHorizon(), TARGET_FRACTION * (double) budgetBytes / (double) sizeBytes);
-        return findUnpinnedTimeMs(PinLimits.forShard(shard, position), position);
+        return findUnpinnedTimeMs(PinLimits.forShard(shard, position, shard.getHorizonPosition()), position);
     }
 
     /** Assumes that what a horizon retains is spread evenly over the shard's verbs after it. */

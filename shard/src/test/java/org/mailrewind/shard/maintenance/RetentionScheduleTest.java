@@ -310,6 +310,24 @@ class RetentionScheduleTest {
         }
     }
 
+    @Test
+    void undosOfOneMailboxToOnePointHoldTheShardForOneMoreWindow(@TempDir Path directory) throws IOException {
+        try (StorageEngine engine = new StorageEngine(32 << 20, 2);
+                Database database = new Database(engine, directory);
+                ShardWriter shard = openShard(database)) {
+            logVerbs(shard, 5, 1);
+            for (int undo = 1; undo <= 5; undo++) {
+                assertThat(shard.getHorizonPosition()).isLessThanOrEqualTo(undo <= 4 ? 5 : Long.MAX_VALUE);
+                logVerbs(shard, 1, 1);
+                shard.pinHistory(new HistoryPin(undo, 5, shard.getPosition(), Set.of(MAILBOX)));
+                runScheduleFor(shard, WINDOW.dividedBy(2));
+            }
+
+            assertThat(shard.getHorizonPosition()).isGreaterThan(5);
+            assertThat(MailboxHorizons.get(shard, MAILBOX).position()).isEqualTo(5);
+        }
+    }
+
     private RetentionSchedule createSchedule(Duration window) {
         return new RetentionSchedule(window, BUDGET_BYTES, () -> writableDiskBytes, _ -> isPaused, 0);
     }

@@ -1,4 +1,4 @@
-# horizon-1 to -4, and -7: gaps in the first version of the mailbox horizons
+# horizon-1 to -4, -7 and -8: gaps in the first version of the mailbox horizons
 
 **Found by** an independent tester (a model), who read [the change](../design/mailbox-horizons.md) and tried it on clusters. None was in a release.
 
@@ -9,5 +9,6 @@
 | horizon-3 | An open undo with `--allow-unavailable` stopped expiry on shards that were running. | The heartbeat's answer named all of its shards. | It names the undo, and only a shard that lacks that undo waits. | `AwaitedShardsTest` |
 | horizon-4 | The report of a shortened mailbox said that an earlier undo had changed nothing, and a verification did not mention it. | Only the horizon of the undo's scope was checked. | The report is refused, and the verification lists the mailbox. | `MailboxHorizonTest.reportOfAShortenedMailboxDoesNotDenyItsChanges` |
 | horizon-7 | A user whose history fitted the budget lost it because another user removed more. | All large mailboxes were capped at one level, and the largest one's last day was protected. | The largest goes down to the smallest share before the next gives up anything. | `BudgetSharesTest` |
+| horizon-8 | Undos of one mailbox after another, all to one point, held the whole shard. | Each was a new span that started at the horizon. | Such spans hold the shard for at most one more window. | `RetentionScheduleTest.undosOfOneMailboxToOnePointHoldTheShardForOneMoreWindow` |
 
 The scripts are `history/horizon_*.py`.
