@@ -7,6 +7,8 @@ The control has a budget of 1 GiB.
 Expected: the purged mail returns, because the budget never takes the horizon past a purge of the last 24 hours.
 Got: the horizon stops at the shard's first verb of the purge. The rewind point is the coordinator's earlier time, so it is
 refused as reclaimed, and the oldest possible point is refused because the purge precedes it.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
 import argparse
@@ -15,6 +17,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
+from horizon_support import TmpfsCluster
 from local_cluster import LocalCluster, build_email, run_reproduction
 
 ADDRESS = "user@example.com"
@@ -34,7 +37,7 @@ def deliver_emails(cluster: LocalCluster, prefix: str) -> None:
 def reproduce_bug(options: argparse.Namespace) -> str | None:
     budget = "1GiB" if options.control else "4MiB"
     settings = ("--set", f"storage.retention_budget={budget}", "--set", "storage.retention=10m")
-    with LocalCluster(options.base_port, settings, shard_count=1) as cluster:
+    with TmpfsCluster(options.base_port, settings, shard_count=1) as cluster:
         cluster.create_mailboxes([ADDRESS, OTHER_ADDRESS])
         session = cluster.open_imap(ADDRESS)
         for index in range(EMAIL_COUNT):
@@ -42,7 +45,8 @@ def reproduce_bug(options: argparse.Namespace) -> str | None:
         deliver_emails(cluster, "before")
         cluster.call_api("POST", "/purges", {"folder": "Archive", "older_than": "0s"})
         deliver_emails(cluster, "after")
-        time.sleep(WAIT_SECONDS)
+        with cluster.limit_disk_space():
+            time.sleep(WAIT_SECONDS)
         listing = cluster.run_command("operation", "list").stdout
         print(listing)
         operation_id, rewind_point = re.findall(r"^(op\d+) .* (\S+Z) +- +-$", listing, re.M)[0]

@@ -1,34 +1,34 @@
 #!/usr/bin/env python3
-"""One user's deletions can shrink a shard's undo window to a minute, so another user's mail cannot be restored.
+"""Users' deletions can shrink a shard's undo window to a minute, so another user's mail cannot be restored.
 
-Trigger: retention is 7 days and the budget is 4 MiB. A filter discards an email, and another user of that shard expunges 10 MB.
+Trigger: retention is 7 days and the budget is 4 MiB. A filter discards an email, and two other users of that shard expunge 10 MB.
 The control leaves the expunge out.
 Expected: an undo two minutes later restores the email. Got: its history has been reclaimed.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
 import sys
 import time
 
 sys.dont_write_bytecode = True
-from local_cluster import LocalCluster, build_email, run_reproduction
+from horizon_support import TmpfsCluster, expunge_evenly
+from local_cluster import build_email, run_reproduction
 
 ADDRESS = "user@example.com"
-OTHER_ADDRESS = "other@example.com"
+OTHER_ADDRESSES = ["other1@example.com", "other2@example.com"]
 # The budget never shrinks a window below 60 s, and the horizon advances every 60 s.
 WAIT_SECONDS = 135
 
 
 def reproduce_bug(options) -> str | None:
-    with LocalCluster(options.base_port, ("--set", "storage.retention_budget=4MiB"), shard_count=1) as cluster:
-        cluster.create_mailboxes([ADDRESS, OTHER_ADDRESS])
+    with TmpfsCluster(options.base_port, ("--set", "storage.retention_budget=4MiB"), shard_count=1) as cluster:
+        cluster.create_mailboxes([ADDRESS, *OTHER_ADDRESSES])
         version = cluster.set_filter("discard;")
         cluster.open_smtp().send_email([ADDRESS], build_email("invoice"))
-        session = cluster.open_imap(OTHER_ADDRESS)
-        for index in range(10):
-            session.require_ok("APPEND Trash (\\Deleted)", build_email(f"large{index}", size_bytes=1_000_000))
-        session.require_ok("SELECT Trash")
-        session.require_ok("NOOP" if options.control else "EXPUNGE")
-        time.sleep(WAIT_SECONDS)
+        expunge_evenly(cluster, OTHER_ADDRESSES, only_appends=options.control)
+        with cluster.limit_disk_space():
+            time.sleep(WAIT_SECONDS)
         repair_path = cluster.directory / "repair.sieve"
         repair_path.write_text("keep;")
         result = cluster.run_command("undo", "run", "--yes", "--to", f"filter:{version}", "--filter", repair_path)

@@ -8,6 +8,8 @@ Trigger: no fault. Retention is 7 days and the budget is 4 MiB. A user expunges 
 Expected: the horizon advances to the snapshot, which frees the 5 MB, so the shard is within its budget again.
 
 Got: the horizon does not advance, and the shard stays over its budget.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
 import re
@@ -16,6 +18,7 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
+from horizon_support import TmpfsCluster
 from local_cluster import LocalCluster, build_email, run_reproduction
 
 ADDRESS = "user@example.com"
@@ -37,7 +40,7 @@ def read_metric(cluster: LocalCluster, name: str) -> float:
 
 
 def reproduce_bug(options) -> str | None:
-    with LocalCluster(options.base_port, ("--set", f"storage.retention_budget={BUDGET_BYTES >> 20}MiB"), shard_count=1) as cluster:
+    with TmpfsCluster(options.base_port, ("--set", f"storage.retention_budget={BUDGET_BYTES >> 20}MiB"), shard_count=1) as cluster:
         cluster.create_mailboxes([ADDRESS])
         session = cluster.open_imap(ADDRESS)
         for index in range(5):
@@ -50,13 +53,16 @@ def reproduce_bug(options) -> str | None:
             time.sleep(0.07)
         if not options.control and cluster.run_undo(to="snapshot:after-expunge")["state"] != "committed":
             raise RuntimeError("the undo did not commit")
+        session.require_ok("SELECT INBOX")
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            time.sleep(2)
-            session.require_ok("SUBSCRIBE INBOX")
-            retained_bytes = read_metric(cluster, "mailrewind_shard_retained_bytes")
-            if retained_bytes <= BUDGET_BYTES:
-                return None
+        with cluster.limit_disk_space():
+            while time.monotonic() < deadline:
+                time.sleep(2)
+                for sign in "+-":
+                    session.require_ok(f"STORE 1 {sign}FLAGS (\\Flagged)")
+                retained_bytes = read_metric(cluster, "mailrewind_shard_retained_bytes")
+                if retained_bytes <= BUDGET_BYTES:
+                    return None
         verb_count = len(cluster.call_api("GET", f"/mailboxes/{ADDRESS}/history")["verbs"])
         return f"after {TIMEOUT_SECONDS} s the shard retains {retained_bytes:.0f} of {BUDGET_BYTES} bytes, and {verb_count} verbs"
 

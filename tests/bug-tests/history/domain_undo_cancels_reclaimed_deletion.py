@@ -2,18 +2,22 @@
 """An undo with `--domain` reports a mailbox deletion as cancelled, although the mailbox's shard has reclaimed it (UND-2, UND-10).
 
 Trigger: no fault. Retention is 2 minutes and the budget is 4 MiB. An expunge of 10 MB shortens the window of shard 0, and the
-operator then deletes the domain's only mailbox there. An undo of a mailbox on shard 1, to a point that shard 0 lacks, holds the
+operator then deletes the domain's only mailbox there. An undo of a domain on shard 1, to a point that shard 0 lacks, holds the
 horizon of shard 1 until that of shard 0 has passed the deletion. `--control` leaves the expunge and that undo out.
 
 Expected: `undo run --to SNAPSHOT --domain DOMAIN --cancel-operation ID` restores the mailbox, or is refused.
 
 Got: it commits and exits with 0, `operation list` shows the deletion as cancelled, and the mailbox does not exist.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
+import itertools
 import json
 import sys
 
 sys.dont_write_bytecode = True
+from horizon_support import TmpfsCluster, expunge_evenly, filter_by_shard
 from local_cluster import AdminError, LocalCluster, build_email, run_reproduction, wait_until
 
 HORIZON_TIMEOUT_SECONDS = 180
@@ -38,24 +42,29 @@ def append_email(cluster: LocalCluster, address: str) -> None:
 
 def reproduce_bug(options) -> str | None:
     cluster_options = ("--retention", "2m", "--set", "storage.retention_budget=4MiB")
-    with LocalCluster(options.base_port, cluster_options, shard_count=2) as cluster:
+    with TmpfsCluster(options.base_port, cluster_options, shard_count=2) as cluster:
         colleague_address, *_, deleted_address = create_mailboxes(cluster, "example.com")
-        other_address = create_mailboxes(cluster, "example.org")[-1]
+        other_addresses = [create_mailboxes(cluster, domain)[-1] for domain in ("example.org", "example.net")]
+        other_address = other_addresses[0]
+        # An open undo of a domain holds a whole shard, unlike one of a mailbox.
+        for index in itertools.count():
+            holding_domain = f"domain{index}.example"
+            cluster.create_mailboxes([f"user@{holding_domain}"])
+            if filter_by_shard(cluster, [f"user@{holding_domain}"], 1):
+                break
+            other_addresses.append(f"user@{holding_domain}")
         cluster.call_api("POST", "/snapshots", {"name": "start"})
         append_email(cluster, deleted_address)
         append_email(cluster, colleague_address)
         if not options.control:
-            session = cluster.open_imap(other_address)
-            for index in range(10):
-                session.require_ok("APPEND Trash (\\Deleted)", build_email(f"large{index}", size_bytes=1_000_000))
-            session.require_ok("SELECT Trash")
-            session.require_ok("EXPUNGE")
-            wait_until(lambda: not has_history(cluster, other_address), HORIZON_TIMEOUT_SECONDS, "the budget to move the horizon", 1)
+            expunge_evenly(cluster, other_addresses)
+            with cluster.limit_disk_space():
+                wait_until(lambda: not has_history(cluster, deleted_address), HORIZON_TIMEOUT_SECONDS, "the budget to move the horizon", 1)
         cluster.call_api("POST", "/snapshots", {"name": "before"})
         operation_id = cluster.call_api("DELETE", f"/mailboxes/{deleted_address}")["operation_id"]
         if not options.control:
             append_email(cluster, other_address)
-            undo_id = cluster.call_api("POST", "/undo/rewind", {"to": "snapshot:start", "mailboxes": [colleague_address]})["id"]
+            undo_id = cluster.call_api("POST", "/undo/rewind", {"to": "snapshot:start", "domains": [holding_domain]})["id"]
             cluster.wait_for_undo(undo_id)
             wait_until(lambda: not has_history(cluster, other_address), HORIZON_TIMEOUT_SECONDS, "the horizon to pass the deletion", 1)
             for step, body in (("repair", {"filter": "keep;"}), ("replay", {}), ("commit", {})):

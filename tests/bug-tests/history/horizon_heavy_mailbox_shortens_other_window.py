@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One user's expunge takes the undo window of another user, whose history alone fits the budget (horizon-7; B8).
+"""One user's expunge takes the undo window of another user, whose history alone fits the budget (horizon-6; B8).
 
 Trigger:  retention is 7 days, the budget is 4 MiB, and the disk has room. A client expunges 3 MB of one user's mail. Two days later another
           user expunges 10 MB. Three further mailboxes are idle.

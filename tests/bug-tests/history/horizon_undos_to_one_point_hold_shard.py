@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A series of undos of single mailboxes to one rewind point stops the whole shard's retention, without a warning (horizon-8; H14).
+"""A series of undos of single mailboxes to one rewind point stops the whole shard's retention, without a warning (horizon-7; H14).
 
 Trigger:  with `--retention 20s`, the operator repairs one mailbox after another from the same snapshot, every 5 s for 70 s.
 Expected: another user's deleted mail expires, since "a series of small undos cannot stop the shard's retention", or `cluster status` warns.

@@ -5,6 +5,8 @@ Trigger: the budget is 4 MiB. An intruder expunges a user's email. The operator 
 72 s later cancels the intruder's writes. The control leaves the deletion out.
 Expected: the email returns. The history before the deletion takes a few KB, and the deleted mailbox stays for 24 hours.
 Got: the horizon moves up to the deletion, the undo is refused, and the shard is as far over its budget as before.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
 import argparse
@@ -12,7 +14,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from local_cluster import LocalCluster, build_email, run_reproduction
+from horizon_support import TmpfsCluster
+from local_cluster import build_email, run_reproduction
 
 ADDRESS = "user@example.com"
 DELETED_ADDRESS = "former@example.com"
@@ -23,7 +26,7 @@ WAIT_SECONDS = 72
 
 def reproduce_bug(options: argparse.Namespace) -> str | None:
     settings = ("--set", "storage.retention_budget=4MiB", "--set", "storage.retention=10m")
-    with LocalCluster(options.base_port, settings, shard_count=1) as cluster:
+    with TmpfsCluster(options.base_port, settings, shard_count=1) as cluster:
         cluster.create_mailboxes([ADDRESS, DELETED_ADDRESS])
         session = cluster.open_imap(DELETED_ADDRESS)
         for index in range(10):
@@ -36,7 +39,8 @@ def reproduce_bug(options: argparse.Namespace) -> str | None:
         time.sleep(3)
         if not options.control:
             cluster.call_api("DELETE", f"/mailboxes/{DELETED_ADDRESS}")
-        time.sleep(WAIT_SECONDS)
+        with cluster.limit_disk_space():
+            time.sleep(WAIT_SECONDS)
         print(cluster.call_api("GET", "/cluster").get("warnings"))
         result = cluster.run_command(
             "undo", "run", "--yes", "--to", "snapshot:start", "--mailbox", ADDRESS, "--cancel-client", INTRUDER_HOST)

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """The command that `mailbox delete` prints to revert it is refused, because another shard has a full budget (space-1).
 
-Trigger: there are two shards, and the budget is 4 MiB. The operator deletes a mailbox. A user of the other shard expunges 10 MB.
+Trigger: there are two shards, and the budget is 4 MiB. The operator deletes a mailbox. The users of the other shard expunge 10 MB.
 72 s later the operator runs the printed command. The control leaves the expunge out.
 Expected: the mailbox returns with its email. A repair that also concerns the other shard stays refused.
 Got: the rewind point is refused as reclaimed.
+
+The disks lack room during the wait, so that the budget can shorten a window to a minute. It needs root, for tmpfs.
 """
 
 import argparse
@@ -12,7 +14,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from local_cluster import LocalCluster, build_email, run_reproduction
+from horizon_support import TmpfsCluster, expunge_evenly, filter_by_shard
+from local_cluster import build_email, run_reproduction
 
 # The budget never shrinks a window below 60 s, and with 10 minutes of retention the horizon advances every 6 s.
 WAIT_SECONDS = 72
@@ -20,19 +23,16 @@ WAIT_SECONDS = 72
 
 def reproduce_bug(options: argparse.Namespace) -> str | None:
     settings = ("--set", "storage.retention_budget=4MiB", "--set", "storage.retention=10m")
-    with LocalCluster(options.base_port, settings, storage_node_count=1, shard_count=2) as cluster:
+    with TmpfsCluster(options.base_port, settings, storage_node_count=1, shard_count=2) as cluster:
         addresses = [f"user{index}@example.com" for index in range(10)]
         cluster.create_mailboxes(addresses)
         addresses_by_shard = {cluster.call_api("GET", f"/mailboxes/{address}")["shard"]: address for address in addresses}
         cluster.open_imap(addresses_by_shard[0]).require_ok("APPEND Archive", build_email("invoice"))
         output = cluster.run_command("mailbox", "delete", addresses_by_shard[0]).stdout
         arguments = output.split("mailrewind undo run ")[1].split()
-        session = cluster.open_imap(addresses_by_shard[1])
-        for index in range(10):
-            session.require_ok("APPEND Trash (\\Deleted)", build_email(f"large{index}", size_bytes=1_000_000))
-        session.require_ok("SELECT Trash")
-        session.require_ok("NOOP" if options.control else "EXPUNGE")
-        time.sleep(WAIT_SECONDS)
+        expunge_evenly(cluster, filter_by_shard(cluster, addresses, 1), only_appends=options.control)
+        with cluster.limit_disk_space():
+            time.sleep(WAIT_SECONDS)
         if not options.control:
             result = cluster.run_command("undo", "run", "--yes", *arguments, "--cancel-client", "127.0.0.1")
             if "reclaimed" not in result.stderr:
