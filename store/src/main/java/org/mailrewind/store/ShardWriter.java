@@ -370,7 +370,8 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
             return;
         }
         Horizon previous = getHorizon();
-        // Undos of single mailboxes can keep returning to one point, so they hold the shard for at most one more window.
+        // Undos of single mailboxes can keep returning to one point, so they hold the shard for at most one more
+        // window.
         long minPosition = getPositionBefore(Math.max(counters.horizonMs, horizonMs - windowMs));
         PinLimits limits = PinLimits.forShard(this, getPositionBefore(horizonMs), minPosition);
         if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {

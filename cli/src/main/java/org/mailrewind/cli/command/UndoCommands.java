@@ -530,12 +530,16 @@ final class UndoCommands extends BaseCommand {
     /** A commit ends with an {@code error} if it has omitted a shard. A later verification replaces that with its own. */
     private int printCommitOutcome(JsonNode undo, String expectedState) {
         int exitCode = printOutcome(undo, expectedState);
-        if (exitCode != ExitCode.OK || !undo.hasNonNull("error") || undo.hasNonNull("verification")) {
+        boolean isComplete =
+                !undo.hasNonNull("error") && undo.path("shortened_mailboxes").isEmpty();
+        if (exitCode != ExitCode.OK || isComplete || undo.hasNonNull("verification")) {
             return exitCode;
         }
         getErrorOutput()
                 .println("mailrewind: undo " + undo.path("id").asText() + " is " + expectedState + ", but "
-                        + formatValue(undo.path("error")));
+                        + (undo.hasNonNull("error")
+                                ? formatValue(undo.path("error"))
+                                : "the listed mailboxes are repaired only from a later point"));
         return ExitCode.SOFTWARE;
     }
 

@@ -255,7 +255,8 @@ final class RetentionSchedule {
         SortedMap<Long, Long> reclaimableBytesByPosition = new TreeMap<>();
         long sizeBytes = shard.getRetainedBytes() - shares.sumExcessBytes();
         for (Map.Entry<Long, Long> deletion : deletedBytesByPosition.entrySet()) {
-            long position = PinLimits.forShard(shard, deletion.getKey(), shard.getHorizonPosition()).findUnpinnedPosition(deletion.getKey());
+            long position = PinLimits.forShard(shard, deletion.getKey(), shard.getHorizonPosition())
+                    .findUnpinnedPosition(deletion.getKey());
             if (position > oldestPosition) {
                 break;
             }

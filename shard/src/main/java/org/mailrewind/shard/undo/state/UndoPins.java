@@ -103,7 +103,10 @@ final class UndoPins {
                         || (earlier.hasUntilPosition() && later.getUntilPosition() >= earlier.getUntilPosition()))
                 && (repair.hasFilterSource() || !missed.hasFilterSource())
                 && (repair.hasUserFilterSource() || !missed.hasUserFilterSource())
-                && (repair.hasRescan() || !missed.hasRescan())
+                && (!missed.hasRescan()
+                        || (repair.hasRescan()
+                                && List.of("", missed.getRescan().getCondition())
+                                        .contains(repair.getRescan().getCondition())))
                 && repair.getCancelledOperationsList().containsAll(missed.getCancelledOperationsList())
                 && repair.getCancelledClientsList().containsAll(missed.getCancelledClientsList())
                 && repair.getRevertedUndosList().containsAll(missed.getRevertedUndosList());
