@@ -130,6 +130,9 @@ class MailboxHorizonTest extends UndoFixture {
             directive.setRewindPoint(Point.newBuilder().setTimeMs(rewindMs));
         }
 
+        // A span holds the shard only if it is shorter than the window, which starts at rewindMs.
+        Thread.sleep(rewindMs - incident.getTimeMs());
+        markTime();
         expireUntil(rewindMs);
 
         assertThat(readMailbox(OTHER_ADDRESS, StoredMailbox::getVerbCount)).isEqualTo(2);
