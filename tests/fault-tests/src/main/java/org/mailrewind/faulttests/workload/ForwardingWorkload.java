@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,18 +20,23 @@ import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.Outcome;
 
-/** Sends mail to mailboxes that forward it without a copy, and compares it with what the relay receives. */
+/** Sends mail to mailboxes that forward it without a copy, and compares it with what the relay receives or refuses. */
 public final class ForwardingWorkload implements AutoCloseable {
-    private static final int MAILBOX_COUNT = 8;
+    private static final int ACCEPTED_MAILBOX_COUNT = 8;
+    private static final int REFUSED_MAILBOX_COUNT = 2;
     private static final Duration SENDER_PAUSE = Duration.ofMillis(400);
+
+    /** @param checksumsBySubject of the acknowledged emails that every timeline forwards */
+    private record Forwarder(String address, boolean isRefused, Map<String, Long> checksumsBySubject) {}
 
     private final AdminClient admin;
     private final RecordingRelay relay;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> senders = new ArrayList<>();
-    private final Map<String, Long> expectedChecksums = new ConcurrentHashMap<>();
+    private final List<Forwarder> forwarders = new ArrayList<>();
     private volatile boolean isStopping;
 
     public ForwardingWorkload(AdminClient admin, InetSocketAddress relayAddress) throws IOException {
@@ -39,31 +45,66 @@ public final class ForwardingWorkload implements AutoCloseable {
     }
 
     public void startSenders(String roundName, List<Frontend> frontends) {
-        List<String> addresses = IntStream.range(0, MAILBOX_COUNT)
+        List<String> addresses = IntStream.range(0, ACCEPTED_MAILBOX_COUNT + REFUSED_MAILBOX_COUNT)
                 .mapToObj(index -> "user" + index + "@forwarding-" + roundName + ".example")
                 .toList();
         admin.createMailboxes(addresses);
         for (String address : addresses) {
+            Forwarder forwarder =
+                    new Forwarder(address, forwarders.size() >= ACCEPTED_MAILBOX_COUNT, new ConcurrentHashMap<>());
+            forwarders.add(forwarder);
+            String target = forwarder.isRefused() ? RecordingRelay.UNKNOWN_RECIPIENT : "home@example.org";
             admin.put(
                     "/mailboxes/" + address + "/scripts/forward",
-                    Map.of("source", "redirect \"home@example.org\";", "activate", true));
-            senders.add(threads.submit(() -> sendMail(address, frontends)));
+                    Map.of("source", "redirect \"" + target + "\";", "activate", true));
+            senders.add(threads.submit(() -> sendMail(forwarder, frontends)));
         }
     }
 
-    /** Stops the senders, and throws {@link ViolationException} if a forward is missing, damaged or repeated. */
-    public void checkForwards() {
+    /**
+     * Stops the senders, and throws {@link ViolationException} if a forward is missing, damaged or repeated, or if INBOX does
+     * not have a refused one exactly once.
+     *
+     * @param hasForcedRecovery whether a forced recovery may have ended queued forwards, which must then be in INBOX
+     */
+    public void checkForwards(Frontend frontend, boolean hasForcedRecovery) {
         isStopping = true;
         senders.forEach(Waits::awaitTask);
-        Waits.waitUntil(
-                Promise.FORWARDED_ONCE,
-                "the relay to have " + expectedChecksums.size() + " intact forwards",
-                () -> !expectedChecksums.isEmpty()
-                        && relay.checksumsBySubject.entrySet().containsAll(expectedChecksums.entrySet()));
+        for (Forwarder forwarder : forwarders) {
+            Waits.waitUntil(
+                    Promise.FORWARDED_ONCE,
+                    "the " + forwarder.checksumsBySubject().size() + " forwards of " + forwarder.address()
+                            + " to be intact at the relay, or once in INBOX if they were not to be sent",
+                    () -> hasAllForwards(
+                            forwarder,
+                            forwarder.isRefused() || hasForcedRecovery ? listInbox(frontend, forwarder) : List.of()));
+        }
+        if (forwarders.stream()
+                        .filter(forwarder -> !forwarder.checksumsBySubject().isEmpty())
+                        .map(Forwarder::isRefused)
+                        .distinct()
+                        .count()
+                < 2) {
+            throw new ViolationException(Promise.FORWARDED_ONCE, "no accepted or no refused forward was checked");
+        }
         waitForEmptyOutbox(admin);
         if (!relay.repeatedSubjects.isEmpty()) {
             throw new ViolationException(
                     Promise.FORWARDED_ONCE, "sent again after the answer was logged: " + relay.repeatedSubjects);
+        }
+    }
+
+    private boolean hasAllForwards(Forwarder forwarder, List<String> inboxSubjects) {
+        return forwarder.checksumsBySubject().entrySet().stream()
+                .allMatch(email -> email.getValue().equals(relay.checksumsBySubject.get(email.getKey()))
+                        || Collections.frequency(inboxSubjects, email.getKey()) == 1);
+    }
+
+    private static List<String> listInbox(Frontend frontend, Forwarder forwarder) throws IOException {
+        try (ImapClient session = new ImapClient(frontend, forwarder.address(), null)) {
+            return session.listFolder("INBOX", true, false, true).messages().stream()
+                    .map(Listing.Message::subject)
+                    .toList();
         }
     }
 
@@ -75,7 +116,8 @@ public final class ForwardingWorkload implements AutoCloseable {
     }
 
     /** Misfiled mail is forwarded only on some timelines, so undos queue and withdraw it. */
-    private void sendMail(String address, List<Frontend> frontends) {
+    private void sendMail(Forwarder forwarder, List<Frontend> frontends) {
+        String address = forwarder.address();
         Random random = new Random(address.hashCode());
         for (int number = 0; !isStopping; number++) {
             TestEmail email = TestEmail.generate(
@@ -85,7 +127,7 @@ public final class ForwardingWorkload implements AutoCloseable {
             Attempt attempt = SmtpClient.send(
                     frontends.get(random.nextInt(frontends.size())), random.nextBoolean(), address, email);
             if (attempt.outcome() == Outcome.ACKNOWLEDGED && email.kind() == EmailKind.STABLE) {
-                expectedChecksums.put(email.subject(), TestEmail.computeChecksum(email.body()));
+                forwarder.checksumsBySubject().put(email.subject(), TestEmail.computeChecksum(email.body()));
             }
             Waits.sleep(SENDER_PAUSE);
         }

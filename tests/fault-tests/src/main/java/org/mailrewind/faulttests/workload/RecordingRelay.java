@@ -26,6 +26,9 @@ public final class RecordingRelay implements AutoCloseable {
     /** Its {@code RCPT} is answered late, and one in four gets 451. */
     static final String UNRELIABLE_RECIPIENT = "hijacker@example.org";
 
+    /** Its {@code RCPT} gets 550. */
+    static final String UNKNOWN_RECIPIENT = "unknown@example.org";
+
     private static final int MAX_DELAY_MILLIS = 300;
 
     final Map<String, Long> checksumsBySubject = new ConcurrentHashMap<>();
@@ -58,6 +61,10 @@ public final class RecordingRelay implements AutoCloseable {
         while (true) {
             String command = readLine(input);
             confirmedSubjects.add(lastSubject);
+            if (command.contains(UNKNOWN_RECIPIENT)) {
+                output.write("550 no such user\r\n".getBytes(ISO_8859_1));
+                continue;
+            }
             if (command.contains(UNRELIABLE_RECIPIENT)) {
                 Waits.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_DELAY_MILLIS)));
                 if (ThreadLocalRandom.current().nextInt(4) == 0) {
