@@ -24,7 +24,7 @@ public interface UserFilterPlan {
     /** Returns the verdict of both filters, given the plan's {@code siteVerdict}. */
     Verdict planDelivery(DeliveryOutline delivery, Verdict siteVerdict, Context context);
 
-    /** Returns the verdict of a delivery that {@link DeliveryOutline#hasUnsentMail}. It has no target if that has no effect. */
+    /** Returns the verdict of a delivery that {@link DeliveryOutline#followsRefusal}. It has no target if that has no effect. */
     Verdict planFallback(DeliveryOutline delivery);
 
     /**

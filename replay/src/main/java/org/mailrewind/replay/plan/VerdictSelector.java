@@ -39,8 +39,7 @@ final class VerdictSelector {
     Verdict selectVerdict(DeliveryOutline delivery, boolean mayHaveOtherInputs) {
         long position = delivery.getPosition();
         if (delivery.followsRefusal()) {
-            clearSelection();
-            return delivery.getVerdict();
+            return Objects.requireNonNullElse(selectFallback(delivery), Verdict.getDefaultInstance());
         }
         filterUndo = repairs.findFilteringUndo(position, Long.MAX_VALUE);
         failure = null;
@@ -71,7 +70,7 @@ final class VerdictSelector {
                 : Deliveries.limitFolderCreation(verdict, folders.getFolderCount(), folderExists);
     }
 
-    /** Returns the verdict of a delivery that {@link DeliveryOutline#hasUnsentMail}, or null if it has no effect in this plan. */
+    /** Returns the verdict of a delivery that {@link DeliveryOutline#followsRefusal}, or null if it has no effect in this plan. */
     @Nullable
     Verdict selectFallback(DeliveryOutline delivery) {
         clearSelection();

@@ -166,14 +166,16 @@ final class ShardOutbox {
                 .filter(item -> !heldMailboxes.contains(item.mailbox()))
                 .filter(item -> retryPassCount == 0
                         || previouslyHeldMailboxes.contains(item.mailbox())
-                        || Math.floorMod(retryPassCount + item.hashCode(), getRetryStride(timeMs - item.dueTimeMs()))
+                        || Math.floorMod(
+                                        retryPassCount + item.hashCode(),
+                                        getRetryStride(timeMs - item.dueTimeMs(), options.retryInterval()))
                                 == 0)
                 .toList();
     }
 
     /** Returns the number of passes between two retries (RFC 5321 4.5.4.1). It needs no state, so it survives a failover. */
-    private int getRetryStride(long entryAgeMs) {
-        long passMs = Math.max(options.retryInterval().toMillis(), SCAN_INTERVAL.toMillis());
+    static int getRetryStride(long entryAgeMs, Duration retryInterval) {
+        long passMs = Math.max(retryInterval.toMillis(), SCAN_INTERVAL.toMillis());
         return Integer.highestOneBit(Math.clamp(entryAgeMs / (AGE_PER_RETRY_DELAY * passMs), 1, MAX_RETRY_STRIDE));
     }
 

@@ -16,6 +16,7 @@ import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.outbox.OutboxService;
 import org.mailrewind.shard.recovery.KeptData;
@@ -52,6 +53,27 @@ class UnsentMailTest extends UserFilterFixture {
         assertThat(listMessages()).isEmpty();
         revertLastUndo();
         assertThat(listMessages()).containsExactly("INBOX: phishing");
+    }
+
+    @Test
+    void entriesOfTheEarlierLevelFollowLaterRepairs() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        activateScript("if header :is \"Subject\" \"rejected\" { reject \"no\"; } else { " + FORWARD + " }");
+        deliverEmail("refused");
+        refuseQueuedMail();
+        deliverEmail("forwarded");
+        deliverEmail("rejected");
+        assertThat(this.<FeatureLevel>readMailbox(
+                        Requests.ADDRESS, mailbox -> mailbox.getShard().getFeatureLevel()))
+                .isEqualTo(FeatureLevel.RELEASE_0_4);
+        featureLevel = FeatureLevel.LATEST;
+        refuseQueuedMail();
+        assertThat(listMessages()).containsExactly("INBOX: forwarded", "INBOX: refused", "INBOX: rejected");
+
+        runUndo(createFilterRepair("discard;"));
+        assertThat(listMessages()).isEmpty();
+        revertLastUndo();
+        assertThat(listMessages()).hasSize(3);
     }
 
     @Test

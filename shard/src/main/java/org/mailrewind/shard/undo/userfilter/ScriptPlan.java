@@ -136,7 +136,7 @@ final class ScriptPlan {
                         || !repair.cancelledClients().isEmpty()));
     }
 
-    private boolean hasRepairBelowLevel5(Predicate<Repair> predicate) {
+    boolean hasRepairBelowLevel5(Predicate<Repair> predicate) {
         return plan.getReplayPlan().listCommittedRepairs().stream()
                 .filter(repair -> repair.cutoverEndPosition() <= plan.getLastPositionBelowLevel5())
                 .anyMatch(predicate);

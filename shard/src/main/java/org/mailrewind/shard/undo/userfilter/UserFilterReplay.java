@@ -168,8 +168,16 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     @Override
     public Verdict planFallback(DeliveryOutline delivery) {
-        UnsentMail unsent = delivery.parseDeliver().getUnsentMail();
         long emailId = delivery.getEmailId().value();
+        if (!delivery.hasUnsentMail()) {
+            // The entry is from below feature level 5, where this repeat applied even if the plan had no forward.
+            return emailId <= plan.getStartPosition()
+                            || fallbacksByEmail.containsKey(emailId)
+                            || scripts.hasRepairBelowLevel5(repair -> repair.cutoverEndPosition() > emailId)
+                    ? delivery.getVerdict()
+                    : Verdict.getDefaultInstance();
+        }
+        UnsentMail unsent = delivery.parseDeliver().getUnsentMail();
         Verdict verdict = unsent.getDeliveryPosition() > plan.getStartPosition()
                 ? getFallback(emailId, unsent.getAction())
                 : delivery.getVerdict();
@@ -231,7 +239,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         } else if (hasUnsentAction(delivery, input, verdict, actions, recorded)) {
             verdict = input;
         }
-        if (isAtLevel5 && !actions.isEmpty()) {
+        if (!actions.isEmpty()) {
             addFallback(delivery, new Fallback(actions, OutgoingActions.computeFallback(input, verdict, actions)));
         }
         ids.replaceUserIds(delivery, recorded.getTrackedIdHashesList(), hashes);
