@@ -1,0 +1,13 @@
+# vault-6, forward-twice: a restore or a lossy recovery repeated forwards
+
+Found by an independent tester (a model). A survivor sent what it still had queued, and a restored cluster sent the late forwards of a running commit again.
+
+**Cause.** Only the restore ended entries, and only those that were queued at its instant.
+
+**Fix.** An entry that precedes a lossy gap gets no claim, and the leader ends it as refused, in pages and without a relay. That replaces the
+restore's own step. Ending them in the gap's command would have been one unbounded batch. The gap also marks each open undo, whose late forwards
+of earlier mail are then recorded as ended, so that no later undo sends them.
+
+**Cost.** Mail that the lost timeline had not sent goes to INBOX instead, about a second after the shard serves. A gap below feature level 5 marks no undo.
+
+**Test.** `UnsentMailTest.lossyGapEndsOnlyEarlierEntries` and `undoThatWasOpenAtAGapForwardsOnlyLaterMail`
