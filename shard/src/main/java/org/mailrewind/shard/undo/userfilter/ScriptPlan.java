@@ -1,18 +1,16 @@
 package org.mailrewind.shard.undo.userfilter;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.proto.ChangeScript;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.Repair;
+import org.mailrewind.replay.plan.ActiveRepairs;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.store.ScriptTable;
 
@@ -31,7 +29,7 @@ final class ScriptPlan {
 
     private final ShardPlan plan;
     private final List<Event> events = new ArrayList<>(0);
-    private final NavigableMap<Long, Cutover> cutoversByUndo = new TreeMap<>();
+    private final List<Cutover> cutovers = new ArrayList<>(0);
 
     /** The cutovers, by undo, whose repair is reverted in this plan, and was still in force live at the planned position. */
     private Map<Long, Cutover> retainedCutovers = Map.of();
@@ -52,8 +50,9 @@ final class ScriptPlan {
         return retainedCutovers.isEmpty() ? timeline : replayEvents(table, Map.of());
     }
 
-    void planChange(ScriptTable table, RecordOutline outline, boolean isCancelled, LongPredicate isReverted) {
-        List<Long> revertedUndos = plan.getReplayPlan().listCommittedRepairs().stream()
+    void planChange(
+            ScriptTable table, Address address, RecordOutline outline, boolean isCancelled, LongPredicate isReverted) {
+        List<Long> revertedUndos = plan.getReplayPlan(address).listCommittedRepairs().stream()
                 .filter(repair -> isReverted.test(repair.undo()) && repair.cancelsVerb(outline))
                 .map(Repair::undo)
                 .toList();
@@ -68,7 +67,7 @@ final class ScriptPlan {
 
     void planCutover(ScriptTable table, long position, long undo, boolean isReverted) {
         Cutover cutover = new Cutover(position, undo, isReverted);
-        cutoversByUndo.put(undo, cutover);
+        cutovers.add(cutover);
         addEvent(table, cutover);
         Map<Long, Cutover> retained = listLiveCutovers().stream()
                 .filter(live -> live.isReverted() && !isRevertedBelowLevel5(live.undo()))
@@ -81,16 +80,13 @@ final class ScriptPlan {
 
     /** Returns the cutovers whose repairs were in force live at the planned position. */
     private List<Cutover> listLiveCutovers() {
-        Set<Long> revertedUndos = new HashSet<>();
-        List<Cutover> cutovers = new ArrayList<>();
-        for (Cutover cutover : cutoversByUndo.descendingMap().values()) {
-            if (!revertedUndos.contains(cutover.undo())) {
-                cutovers.add(cutover);
-                revertedUndos.addAll(
-                        plan.getReplayPlan().getCommittedRepair(cutover.undo()).revertedUndos());
-            }
-        }
-        return cutovers;
+        ActiveRepairs live = new ActiveRepairs(cutovers.stream()
+                .map(cutover -> new ActiveRepairs.BoundedRepair(
+                        plan.getReplayPlan().getCommittedRepair(cutover.undo()), cutover.position()))
+                .toList());
+        return cutovers.stream()
+                .filter(cutover -> !live.isReverted(cutover.undo()))
+                .toList();
     }
 
     private void addEvent(ScriptTable table, Event event) {

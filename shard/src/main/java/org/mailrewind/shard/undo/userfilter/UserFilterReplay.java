@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
@@ -151,7 +152,7 @@ public final class UserFilterReplay implements UserFilterPlan {
             scripts.planCutover(table, outline.getPosition(), cutover.getUndo(), isReverted.test(cutover.getUndo()));
             collectReport(cutover, outline.getPosition());
         } else {
-            scripts.planChange(table, outline, isCancelled, isReverted);
+            scripts.planChange(table, new Address(getAddress()), outline, isCancelled, isReverted);
         }
         releaseProgram();
     }
@@ -372,13 +373,8 @@ public final class UserFilterReplay implements UserFilterPlan {
         ByteBuffer header =
                 delivery.isRepeat() ? RepeatHeaders.decodeHeader(delivery.parseDeliver(), storedHeader) : storedHeader;
         UserFilterRun recorded = delivery.getUserFilter();
-        if (address == null) {
-            address = Objects.requireNonNull(
-                            getMailbox().getShard().findAccount(getMailbox().getId()))
-                    .address();
-        }
         FilterChain.Input input = new FilterChain.Input(
-                address,
+                getAddress(),
                 delivery.parseEnvelope(),
                 delivery.getSizeBytes(),
                 recorded == null || recorded.getTimeMs() == 0 ? delivery.getTimeMs() : recorded.getTimeMs(),
@@ -404,6 +400,15 @@ public final class UserFilterReplay implements UserFilterPlan {
         return answer == null
                 ? header
                 : ByteBuffer.wrap(ScannerFields.replace(ScannerFields.copyBytes(header), answer));
+    }
+
+    private String getAddress() {
+        if (address == null) {
+            address = Objects.requireNonNull(
+                            getMailbox().getShard().findAccount(getMailbox().getId()))
+                    .address();
+        }
+        return address;
     }
 
     private StoredMailbox getMailbox() {
