@@ -8,6 +8,6 @@ Found by an independent tester (a model). Each has its own cause.
 | assumptions-3 | Postfix's flag `D` disabled all forwards. | Its `Delivered-To` counted as a loop. | One such field between the first two `Received` fields is ignored. |
 | assumptions-9 | `ereject` sent a disposition notification. | It compiled to `reject`. | It sends a delivery status notification. |
 
-**Cost.** One folder test for each site target other than INBOX, in mailboxes with scripts. A `:create` beyond the folder limit still bypasses the script.
+**Cost.** One folder test for each site target other than INBOX, in mailboxes with scripts.
 
 **Test.** `UserFilterDeliveryTest.scriptRunsOnMailWhoseSiteFolderIsMissing` and `forwardingLoopEndsInInbox`; `RelayProtocolTest.erejectSendsADeliveryStatusNotification`

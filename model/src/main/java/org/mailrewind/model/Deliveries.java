@@ -146,15 +146,16 @@ public final class Deliveries {
     }
 
     /** Returns {@code verdict} with one INBOX target in place of those that stand for INBOX, or itself if no folder is missing. */
-    public static Verdict resolveMissingFolders(Verdict verdict, Predicate<String> folderExists) {
+    public static Verdict resolveMissingFolders(Verdict verdict, long folderCount, Predicate<String> folderExists) {
         if (KEEP.equals(verdict)) {
             return verdict;
         }
+        Verdict limited = limitFolderCreation(verdict, folderCount, folderExists);
         Verdict.Builder resolved = Verdict.newBuilder();
         Target.Builder inbox = null;
         boolean hasMissingFolder = false;
-        for (Target target : verdict.getTargetsList()) {
-            if (resolveFolder(target, verdict, folderExists).equals(FolderNames.INBOX)) {
+        for (Target target : limited.getTargetsList()) {
+            if (resolveFolder(target, limited, folderExists).equals(FolderNames.INBOX)) {
                 hasMissingFolder |= !target.getFolder().equals(FolderNames.INBOX);
                 inbox = inbox == null ? resolved.addTargetsBuilder() : inbox;
                 inbox.clear().mergeFrom(target).setFolder(FolderNames.INBOX);

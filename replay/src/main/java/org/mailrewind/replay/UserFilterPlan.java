@@ -19,6 +19,7 @@ public interface UserFilterPlan {
             long rescanUndo,
             boolean isInRange,
             boolean mayHaveOtherInputs,
+            long folderCount,
             Predicate<String> folderExists) {}
 
     /** Returns the verdict of both filters, given the plan's {@code siteVerdict}. */

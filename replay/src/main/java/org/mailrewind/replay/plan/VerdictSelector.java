@@ -63,7 +63,12 @@ final class VerdictSelector {
                     delivery,
                     verdict,
                     new UserFilterPlan.Context(
-                            userFilterUndo, rescanUndo, isInRange, mayHaveOtherInputs, folderExists));
+                            userFilterUndo,
+                            rescanUndo,
+                            isInRange,
+                            mayHaveOtherInputs,
+                            folders.getFolderCount(),
+                            folderExists));
         }
         return folders.getFolderCount() < FolderNames.FILTER_FOLDER_LIMIT || verdict.equals(delivery.getVerdict())
                 ? verdict

@@ -80,7 +80,8 @@ final class DeliveryFilter {
         ScriptTable scripts = new ScriptTable(mailbox);
         command.setScriptPosition(scripts.getCurrentPosition());
         Verdict siteVerdict = scripts.getCurrentPosition() != 0 && level.isAtLeast(FeatureLevel.RELEASE_0_5)
-                ? Deliveries.resolveMissingFolders(command.getVerdict(), this::testFolder)
+                ? Deliveries.resolveMissingFolders(
+                        command.getVerdict(), mailbox.getFolders().getCount(), this::testFolder)
                 : command.getVerdict();
         try (UserProgram program = FilterChain.reachesUser(siteVerdict)
                 ? UserProgram.loadActive(scripts.readCurrentSet(), scripts, level, userSteps)

@@ -114,6 +114,19 @@ class UnsentMailTest extends UserFilterFixture {
     }
 
     @Test
+    void repeatIsKeptIfTheRejectionOfItsFirstDeliveryIsWithdrawn() {
+        activateScript("reject \"first\";");
+        deliverEmail("a");
+        Repair.Builder repair = createFilterRepair("discard;").setUntil(createSnapshot());
+        activateScript("reject \"second\";");
+        deliverEmail("a");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+
+        assertThat(runUndo(repair).getWithdrawnMail()).isOne();
+        assertThat(listMessages()).containsExactly("INBOX: a");
+    }
+
+    @Test
     void deletedMailboxHoldsItsMail() {
         activateScript(FORWARD);
         deliverEmail("held");

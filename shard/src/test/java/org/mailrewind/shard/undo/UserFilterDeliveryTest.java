@@ -10,6 +10,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.model.Deliveries;
+import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.Target;
+import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.outbox.OutboxService;
 import org.mailrewind.shard.outbox.TestRelay;
@@ -192,5 +196,16 @@ class UserFilterDeliveryTest extends UserFilterFixture {
 
         runUndo(cancelHijacker());
         assertThat(listMessages()).containsExactly("Archive: a", "Archive: b");
+    }
+
+    @Test
+    void siteFolderBeyondTheFolderLimitStandsForInbox() {
+        Verdict verdict = Verdict.newBuilder()
+                .addTargets(Target.newBuilder().setFolder("Lists").setCreate(true))
+                .build();
+        assertThat(Deliveries.resolveMissingFolders(verdict, FolderNames.FILTER_FOLDER_LIMIT - 1, _ -> false))
+                .isEqualTo(verdict);
+        assertThat(Deliveries.resolveMissingFolders(verdict, FolderNames.FILTER_FOLDER_LIMIT, _ -> false))
+                .isEqualTo(Deliveries.KEEP);
     }
 }

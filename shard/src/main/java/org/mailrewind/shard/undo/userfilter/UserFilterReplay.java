@@ -208,7 +208,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         boolean mayDiffer = mayDiffer(delivery, siteVerdict, recorded, context);
         Verdict input = mayDiffer ? siteVerdict : recordedInput;
         if (isAtLevel5 && (mayDiffer || context.mayHaveOtherInputs())) {
-            input = Deliveries.resolveMissingFolders(siteVerdict, context.folderExists());
+            input = Deliveries.resolveMissingFolders(siteVerdict, context.folderCount(), context.folderExists());
         }
         Verdict verdict = delivery.getVerdict();
         List<OutgoingAction> actions = recorded.getActionsList();
@@ -301,7 +301,12 @@ public final class UserFilterReplay implements UserFilterPlan {
             return false;
         }
         Context withoutRescan = new Context(
-                context.userFilterUndo(), 0, context.isInRange(), context.mayHaveOtherInputs(), context.folderExists());
+                context.userFilterUndo(),
+                0,
+                context.isInRange(),
+                context.mayHaveOtherInputs(),
+                context.folderCount(),
+                context.folderExists());
         FilterChain.Result stored =
                 runProgram(program, delivery, siteVerdict, withoutRescan, ids.startDelivery(getMailbox(), delivery));
         return !FilterChain.lacksUserTarget(siteVerdict, stored.verdict());
@@ -327,14 +332,24 @@ public final class UserFilterReplay implements UserFilterPlan {
                 && FilterChain.lacksUserTarget(siteVerdict, verdict)
                 && actions.stream()
                         .anyMatch(action -> OutgoingActions.replacesCopy(action)
-                                && (!recorded.getActionsList().contains(action) || wasWithdrawn(delivery, action)));
+                                && (!recorded.getActionsList().contains(action) || isEntryWithdrawn(delivery, action)));
     }
 
-    private boolean wasWithdrawn(DeliveryOutline delivery, OutgoingAction action) {
-        OutboxEntry entry = getMailbox().getLastCutover() == delivery.getLastUndo()
+    /** Returns whether a cutover has withdrawn the action's entry, or this plan's will because the entry has an earlier delivery's text. */
+    private boolean isEntryWithdrawn(DeliveryOutline delivery, OutgoingAction action) {
+        long emailId = delivery.getEmailId().value();
+        OutboxEntry entry = getMailbox().getLastCutover() == delivery.getLastUndo() && !delivery.isRepeat()
                 ? null
-                : new OutboxTable(getMailbox()).findEntry(delivery.getEmailId().value(), action);
-        return entry != null && entry.getWithdrawalPosition() > delivery.getPosition();
+                : new OutboxTable(getMailbox()).findEntry(emailId, action);
+        if (entry == null) {
+            return false;
+        }
+        OutgoingAction queuedAction = entry.getMail().getAction();
+        return entry.getWithdrawalPosition() > delivery.getPosition()
+                || (!queuedAction.equals(action)
+                        && entry.getDeliveryPosition() > plan.getStartPosition()
+                        && entry.getDeliveryPosition() < delivery.getPosition()
+                        && getFallback(emailId, queuedAction).getTargetsCount() == 0);
     }
 
     private @Nullable UserProgram findProgram(long userFilterUndo, long position) {
