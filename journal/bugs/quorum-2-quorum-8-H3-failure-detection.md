@@ -19,6 +19,14 @@
 - `LeaderDetector` takes its clock and scheduler. Its simulation at once found an overflow that kept the timeout from ever growing.
   The rest of `Elector` needs the library's node, and still reads the real clock.
 
+**A killed leader** is replaced as fast as before. One client appended every 5 ms to a three-node cluster on four cores of a machine with a load of 50 to 110.
+The releases ran alternately, twice each, with seven kills per run.
+
+| Slowest write after the kill, ms | Least | Median | Most |
+| --- | --- | --- | --- |
+| 0.4.0 | 47 | 86 | 426 |
+| Now | 61 | 92 | 235 |
+
 **Cost.** For a minute after a node has stalled for under 4 s, a real freeze of it is noticed in twice the time, and after repeated stalls in up to 4 s.
 
 **Tests.** `LeaderDetectorTest`, `LeaderProgressTest` and `TransferPolicyTest`; `history/frozen_leader_ignores_election_timeout.py`,
