@@ -15,7 +15,10 @@ ago, and must reach a quorum by its own calls (`QuorumProbe`) before service pau
 - A count is the wrong unit: followers apply every 200 ms, which is thousands of entries under load, while 1,000 large entries take seconds.
 - A voter with a backlog still stores entries, and a demoted replica should regain its vote early. So the *removal* of the old replica waits instead.
 
-**Cost.** A hand-over starts two round trips later, during which the leader serves. A move ends only when its new replica keeps up, and
+**A wrong first version** (leader-1, found by a second tester). The removal waited for *all* remaining replicas. One follower with a full disk then blocked every move
+of its shards, including those that would have restored a quorum with space.
+
+**Cost.** A hand-over starts two round trips later, during which the leader serves. A move ends only when a quorum of its replicas keeps up, and
 a move off a leader only when a successor has disk space. A successor of release 0.4.0 ignores the offer, and so is not checked.
 
 **Tests.** `LeaderProgressTest`; `history/drained_leader_hands_over_to_backlog.py` and `history/outbound_partition_repeats_elections.py`.

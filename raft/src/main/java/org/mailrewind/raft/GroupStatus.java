@@ -45,8 +45,14 @@ public record GroupStatus(
      * @param lagEntries the number of entries in the leader's log that the replica has not stored and applied
      * @param silentMillis the time since its last response
      * @param stalled whether it has lacked entries for seconds without receiving one
+     * @param recentlySilent whether its node has missed an election timeout within the last minute, and then answered
      * @param hasConfiguration whether its log is known to reach the leader's latest configuration
      */
     public record Follower(
-            NodeAddress address, long lagEntries, long silentMillis, boolean stalled, boolean hasConfiguration) {}
+            NodeAddress address,
+            long lagEntries,
+            long silentMillis,
+            boolean stalled,
+            boolean recentlySilent,
+            boolean hasConfiguration) {}
 }

@@ -70,11 +70,25 @@ final class LocalReplica {
         List<NodeAddress> currentVoters =
                 required.stream().filter(node -> isCurrent(status, node)).toList();
         transferPolicy
-                .chooseSuccessor(required.getFirst(), currentVoters, returnRank, undoRunning, nowMs)
+                .chooseSuccessor(
+                        required.getFirst(),
+                        preferSteadyNodes(currentVoters, status.followers()),
+                        returnRank,
+                        undoRunning,
+                        nowMs)
                 .ifPresent(successor -> {
                     LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
                     transfer = group.transferLeadership(successor);
                 });
+    }
+
+    /** A node that stalls again and again would otherwise lead with a timeout that covers its stalls. */
+    static List<NodeAddress> preferSteadyNodes(List<NodeAddress> candidates, List<GroupStatus.Follower> followers) {
+        List<NodeAddress> steady = candidates.stream()
+                .filter(node -> followers.stream()
+                        .noneMatch(follower -> follower.address().equals(node) && follower.recentlySilent()))
+                .toList();
+        return steady.isEmpty() ? candidates : steady;
     }
 
     /** Any thread may call. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.rpc.NodeAddress;
 
 class TransferPolicyTest {
@@ -41,6 +42,16 @@ class TransferPolicyTest {
         assertThat(recordTransfers(SELF, 120_000)).isEmpty();
         undoRunning = false;
         assertThat(recordTransfers(SELF, 250)).containsOnlyKeys(0L);
+    }
+
+    @Test
+    void recentlySilentNodeIsACandidateOnlyIfAllAre() {
+        List<GroupStatus.Follower> followers = List.of(
+                new GroupStatus.Follower(SECOND, 0, 0, false, true, true),
+                new GroupStatus.Follower(THIRD, 0, 0, false, false, true));
+        assertThat(LocalReplica.preferSteadyNodes(List.of(SECOND, THIRD), followers))
+                .containsExactly(THIRD);
+        assertThat(LocalReplica.preferSteadyNodes(List.of(SECOND), followers)).containsExactly(SECOND);
     }
 
     @Test

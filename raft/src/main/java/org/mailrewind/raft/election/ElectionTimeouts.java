@@ -48,8 +48,17 @@ public final class ElectionTimeouts {
         return getPeer(address).timeout;
     }
 
+    int getConfiguredTicks() {
+        return Ticks.toTicks(configuredTimeout);
+    }
+
     public int getTimeoutTicks(NodeAddress address) {
         return Ticks.toTicks(getTimeout(address));
+    }
+
+    /** Returns whether the peer's timeout has grown within the last minute. */
+    public synchronized boolean hasStalledRecently(NodeAddress address) {
+        return tick - getPeer(address).growthTick < STABLE_TICKS;
     }
 
     public synchronized void onTick() {

@@ -576,7 +576,7 @@ public final class Elector {
                 .setTimeMs(System.currentTimeMillis())
                 .setLeader(leading)
                 .setWouldVote(!leading
-                        && getRemoteLeader() == null
+                        && detector.isLeaderReplaceable()
                         && tick >= earliestGrantTick
                         && candidateEntry.isAtLeast(own.lastEntry())
                         && fence.allowsVote(Long.MAX_VALUE, candidateEntry))

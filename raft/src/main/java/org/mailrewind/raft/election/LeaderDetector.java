@@ -55,6 +55,14 @@ final class LeaderDetector {
         return leader;
     }
 
+    /**
+     * Returns whether this replica would support another's campaign. A grown timeout delays only its own, because it may have
+     * grown while this node's own link was down.
+     */
+    boolean isLeaderReplaceable() {
+        return leader == null || silentTicks >= timeouts.getConfiguredTicks();
+    }
+
     boolean isHeartbeatLate() {
         return silentTicks >= SUSPICION_TICKS;
     }

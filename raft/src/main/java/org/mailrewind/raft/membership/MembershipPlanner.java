@@ -36,7 +36,7 @@ public final class MembershipPlanner {
      * Returns the next configuration, or {@code current} if there is nothing to do yet.
      *
      * @param target the replicas that the group should have, or null to keep the current ones
-     * @param hasAppliedLog a learner votes as soon as it has stored the log, but replaces a voter only once it could serve
+     * @param hasAppliedLog the old voters stay until it holds for a quorum of {@code target}
      */
     public static Membership planNextStep(
             Membership current,
@@ -72,7 +72,7 @@ public final class MembershipPlanner {
         if (target != null
                 && voters.containsAll(target)
                 && voters.size() > target.size()
-                && target.stream().allMatch(hasAppliedLog)) {
+                && Membership.of(target, List.of()).hasQuorum(hasAppliedLog)) {
             return Membership.of(target, learners);
         }
         return Membership.of(voters, learners);

@@ -658,6 +658,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                         Math.min(current.getFollower(peer).getBacklogEntries(), lastIndex),
                         current.getFollower(peer).silentTicks() * Ticks.TICK.toMillis(),
                         current.isStalled(peer),
+                        context.electionTimeouts().hasStalledRecently(peer),
                         current.getFollower(peer).lastLogIndex() >= configurationIndex))
                 .toList();
     }

@@ -104,6 +104,7 @@ final class LeaderHandOver {
         return candidates.stream()
                 .filter(peer -> isCaughtUp(leadership, peer))
                 .sorted(Comparator.comparing(this::isBackingOff)
+                        .thenComparing(this::hasStalledRecently)
                         .thenComparing(peer -> leadership.getFollower(peer).applyBacklog())
                         .thenComparingLong(peer -> leadership.getFollower(peer).getBacklogEntries()))
                 .toList();
@@ -113,6 +114,10 @@ final class LeaderHandOver {
         return replica.node.getMembership().voters().contains(target)
                 && MembershipPlanner.isCaughtUp(leadership.getFollower(target))
                 && !leadership.getFollower(target).diskLow();
+    }
+
+    private boolean hasStalledRecently(NodeAddress peer) {
+        return context.electionTimeouts().hasStalledRecently(peer);
     }
 
     private boolean isBackingOff(NodeAddress target) {

@@ -127,6 +127,20 @@ class LeaderDetectorTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void grownTimeoutDoesNotDelayAnotherReplicasCampaign(long seed) {
+        Simulation simulation = new Simulation(seed, DEFAULT_TIMEOUT);
+        simulation.overloadLeader(20);
+        assertThat(simulation.detector.isLeaderReplaceable()).isFalse();
+
+        simulation.leaderStallEndMs = Long.MAX_VALUE;
+        simulation.runFor(600);
+
+        assertThat(simulation.detector.getLeader()).isEqualTo(LEADER);
+        assertThat(simulation.detector.isLeaderReplaceable()).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void refusedConnectionIsNotDelayedByOverload(long seed) {
         Simulation simulation = new Simulation(seed, DEFAULT_TIMEOUT);
         simulation.overloadLeader(20);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.raft.node.TestCluster.Node;
+import org.mailrewind.rpc.NodeAddress;
 
 /** The leadership stays with, or moves to, a replica that can serve. */
 class LeaderProgressTest {
@@ -103,7 +104,7 @@ class LeaderProgressTest {
     }
 
     @Test
-    void leaderIsReplacedOnlyOnceTheNewReplicaHasAppliedItsLog() throws IOException {
+    void movedLeaderIsNotSucceededByAReplicaThatHasYetToApplyItsLog() throws IOException {
         Node added = cluster.addNode();
         ListStateMachine pausedState = new ListStateMachine();
         pausedState.applyPermit = new CompletableFuture<>();
@@ -115,19 +116,48 @@ class LeaderProgressTest {
             return current.group.getStatus().voters().contains(added.address);
         });
 
-        assertThat(LeaderHandOver.waitUntil(
-                        () -> !followers
-                                .getFirst()
-                                .group
-                                .listLastKnownReplicas()
-                                .contains(leader.address),
-                        Duration.ofSeconds(2)))
-                .as("the old replica is removed")
-                .isFalse();
-        assertThat(tryTransfer(added)).contains("is not a caught-up voter");
-
-        pausedState.applyPermit.complete(null);
         cluster.changeReplicas(members);
-        assertThat(cluster.waitForLeader().group.getStatus().voters()).isEqualTo(listAddresses(members));
+
+        assertThat(cluster.waitForLeader()).isIn(followers);
+        waitUntil("the refusal", () -> tryTransfer(added).contains("is not a caught-up voter"));
+    }
+
+    @Test
+    void leaderThatWasBrieflySilentIsReportedToItsSuccessor() {
+        waitUntil("the report", () -> {
+            Node stalled = cluster.waitForLeader();
+            cluster.network.isolate(stalled.address);
+            List<Node> others = cluster.listOthers(stalled);
+            waitUntil("a successor", () -> others.stream().anyMatch(node -> node.group.isLeader()));
+            cluster.network.heal();
+            waitUntil("the step down", () -> !stalled.group.isLeader());
+            return LeaderHandOver.waitUntil(
+                    () -> others.stream()
+                            .flatMap(node -> node.group.getStatus().followers().stream())
+                            .anyMatch(follower ->
+                                    follower.address().equals(stalled.address) && follower.recentlySilent()),
+                    Duration.ofSeconds(2));
+        });
+    }
+
+    @Test
+    void followerWithoutDiskSpaceDoesNotBlockAMove() throws IOException {
+        Node full = followers.getFirst();
+        full.freeBytes = 0;
+        Node added = cluster.addNode();
+        added.start();
+        waitUntil("a follower that lacks entries", () -> {
+            Node current = cluster.waitForLeader();
+            var _ = current.propose("b");
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            return current.group.getStatus().followers().stream().anyMatch(follower -> follower.lagEntries() > 15);
+        });
+        List<NodeAddress> members = listAddresses(List.of(leader, full, added));
+
+        waitUntil("the move", () -> {
+            Node current = cluster.waitForLeader();
+            var _ = current.group.changeReplicas(members);
+            return current.group.getStatus().voters().equals(members);
+        });
     }
 }
