@@ -28,3 +28,23 @@ The cached result is the filters' whole part of the command. It needs no invalid
 filter version, script position, folder tests or `duplicate` tests are outdated, and the leader then drops the result.
 It outlives the email's storage, because an SMTP client repeats a transaction for all recipients.
 A change of leader loses it, which costs the sender one more retry.
+
+## Measurements
+
+Both ran on four cores of a 32-core machine whose load average was about 70, so differences below a quarter are noise.
+
+`StoredReplayBenchmark` on 300,000 verbs of `bench undo`, before the cache (15714573) and after the metering (190d2980), alternately. Each
+figure is the third fastest of the last 6 of 16 rounds, in ns of CPU per verb. All had the same checksum, and allocations rose by 1 to 4 bytes per verb.
+
+| Mode | Before | After |
+| --- | --- | --- |
+| `segments` | 932, 738, 577 | 762, 893, 654 |
+| `plain` | 2,680, 2,108, 2,280 | 2,766, 2,398, 2,094 |
+
+Eight users each received and fetched ten emails per second on one storage node, in phases of 15 s. In every other phase, 12 connections sent emails of
+150 KB to a user whose `body :regex` rule takes seconds for each. The second quiet phase still had that user's backlog. No request of the eight failed.
+
+| p99, ms | Quiet | Flood | Quiet | Flood |
+| --- | --- | --- | --- | --- |
+| Delivery | 19.7 | 25.1 | 30.5 | 38.0 |
+| `FETCH` | 7.1 | 15.4 | 10.8 | 14.9 |

@@ -59,6 +59,7 @@ final class FilterCacheTest {
             acquireProgram("version" + index, Origin.OPERATOR, 1024).close();
         }
         assertThat(budget.getReservedBytes()).isLessThanOrEqualTo((100 + 32 + 2) * MEBIBYTE);
+        assertThat(cache.getSizeBytes()).isLessThanOrEqualTo(128 * MEBIBYTE + budget.getReservedBytes());
     }
 
     @Test

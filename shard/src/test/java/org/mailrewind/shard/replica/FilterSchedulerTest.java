@@ -47,6 +47,9 @@ final class FilterSchedulerTest {
         release.complete(null);
 
         assertThat(runWithRetries(1, "a")).isEqualTo(RESULT);
+        assertThat(runWithRetries(1, "a"))
+                .as("the result after the run has ended")
+                .isEqualTo(RESULT);
         assertThat(unblockedCount).hasValue(0);
         assertThat(scheduler.findRun(createKey(1, "b"))).isNull();
         scheduler.removeResult(createKey(1, "a"));
