@@ -7,6 +7,7 @@ import static org.mailrewind.shard.machine.Requests.start;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.proto.ControlRequest;
@@ -22,10 +23,13 @@ import org.mailrewind.model.proto.ScriptEntry;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.FilterUsage;
+import org.mailrewind.store.Keys;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.ShardWriter;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.TrackedIdTable;
+import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.kv.Family;
 
 class ScriptCommandsTest extends ShardFixture {
@@ -148,6 +152,34 @@ class ScriptCommandsTest extends ShardFixture {
         shard.write(putScript("s100", " ".repeat(20_000), true));
         assertRefusal(putScript("s100", " ".repeat(20_001), true), FailureCode.FAILURE_CODE_OVER_QUOTA);
         assertRefusal(putScript("new", "", false), FailureCode.FAILURE_CODE_LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void mailboxAtItsLimitTracksOnlyTheSiteFiltersIds() {
+        // Two million rows would take too long to write.
+        shard.execute(transaction -> transaction
+                .getReader()
+                .rows
+                .put(
+                        Family.STATE,
+                        Keys.of(TestShard.MAILBOX, 'i'),
+                        new Encoder()
+                                .putSigned(0)
+                                .putSigned(FilterUsage.MAX_BYTES)
+                                .putSigned(0)
+                                .putSigned(0)
+                                .build()));
+        Command.Builder command = TestShard.prepare(Requests.deliver("a"), "INBOX");
+        command.getMailboxBuilder()
+                .addAllTrackedIdHashes(List.of(1L, 2L))
+                .getUserFilterBuilder()
+                .addTrackedIdHashes(2);
+        shard.apply(command);
+
+        assertThat(shard.<Long>readMailbox(mailbox -> new TrackedIdTable(mailbox).findTimeMs(1)))
+                .isPositive();
+        assertThat(shard.<Long>readMailbox(mailbox -> new TrackedIdTable(mailbox).findTimeMs(2)))
+                .isZero();
     }
 
     /** Queues a rejection of 20,000 bytes, and tracks 100 ids. */
