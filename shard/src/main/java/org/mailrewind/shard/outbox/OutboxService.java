@@ -31,6 +31,7 @@ public final class OutboxService implements AutoCloseable {
 
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration MIN_CONNECT_DELAY = Duration.ofMillis(20);
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(500);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration TLS_RETRY_INTERVAL = Duration.ofMinutes(1);
@@ -44,7 +45,7 @@ public final class OutboxService implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("outbox-timer").daemon().factory());
     private final List<Thread> senders = new ArrayList<>();
-    private final AtomicLong nextConnectNanos = new AtomicLong(System.nanoTime());
+    private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
     private final AtomicLong nextTlsNanos = new AtomicLong(System.nanoTime());
     private volatile boolean isClosed;
 
@@ -128,23 +129,22 @@ public final class OutboxService implements AutoCloseable {
         }
     }
 
-    private boolean isRelayDown() {
-        return System.nanoTime() - nextConnectNanos.get() < 0;
-    }
-
+    /** Each sender backs off by itself, because a relay that limits its connections still serves the others. */
     private void runSender(NodeAddress address) {
+        Duration connectDelay = MIN_CONNECT_DELAY;
         try {
             while (true) {
                 Task task = tasks.takeTask(Duration.ofHours(1));
                 if (task == null) {
                     continue;
                 }
-                RelayConnection connection = isRelayDown() ? null : openConnection(address);
+                RelayConnection connection = openConnection(address);
                 if (connection == null) {
-                    // A relay that limits its connections still serves the open ones.
                     tasks.returnTask(task);
-                    Thread.sleep(Duration.ofNanos(nextConnectNanos.get() - System.nanoTime()));
+                    Thread.sleep(connectDelay);
+                    connectDelay = Collections.min(List.of(connectDelay.multipliedBy(2), options.retryInterval()));
                 } else {
+                    connectDelay = MIN_CONNECT_DELAY;
                     runTasks(task, connection);
                 }
             }
@@ -168,13 +168,15 @@ public final class OutboxService implements AutoCloseable {
 
     private @Nullable RelayConnection openConnection(NodeAddress address) {
         try {
-            return connectOpportunistically(address);
+            RelayConnection connection = connectOpportunistically(address);
+            nextWarningNanos.set(System.nanoTime() + options.retryInterval().toNanos());
+            return connection;
         } catch (IOException e) {
             long timeNanos = System.nanoTime();
-            if (timeNanos
-                            - nextConnectNanos.getAndSet(
-                                    timeNanos + options.retryInterval().toNanos())
-                    >= 0) {
+            long warningNanos = nextWarningNanos.get();
+            if (timeNanos - warningNanos >= 0
+                    && nextWarningNanos.compareAndSet(
+                            warningNanos, timeNanos + options.retryInterval().toNanos())) {
                 LOG.warn("The relay at {} is unavailable, so outgoing mail stays queued: {}", address, e.toString());
             }
             return null;

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLSocket;
@@ -26,6 +27,7 @@ public final class TestRelay implements AutoCloseable {
     public record Mail(String sender, String recipient, String data) {}
 
     public final List<Mail> acceptedMail = new CopyOnWriteArrayList<>();
+    public final Semaphore connectionPermits = new Semaphore(1000);
     public volatile String greeting = "220 ready";
     public volatile List<String> extensions = List.of("8BITMIME");
     public volatile String recipientReply = "250 ok";
@@ -57,7 +59,15 @@ public final class TestRelay implements AutoCloseable {
         Thread.startVirtualThread(() -> {
             try (Socket socket = server.accept()) {
                 acceptConnection();
-                serveSession(socket, greeting + "\r\n");
+                if (!connectionPermits.tryAcquire()) {
+                    socket.getOutputStream().write("421 too many connections\r\n".getBytes(UTF_8));
+                    return;
+                }
+                try {
+                    serveSession(socket, greeting + "\r\n");
+                } finally {
+                    connectionPermits.release();
+                }
             } catch (IOException _) {
                 // The client or the test has closed its socket.
             }

@@ -137,6 +137,19 @@ class RelayProtocolTest extends UserFilterFixture {
         assertThat(countCommands("EHLO")).isGreaterThanOrEqualTo(20);
     }
 
+    /** The retry interval exceeds the test's timeout. */
+    @Test
+    void connectionLimitStopsOnlyTheSurplusSenders() {
+        relay.connectionPermits.drainPermits();
+        relay.connectionPermits.release(2);
+        activateScript(FORWARD);
+        IntStream.range(0, 100).forEach(index -> deliverEmail("m" + index));
+        try (var _ = shard.startOutbox(new RelayOptions(relay.getAddress(), Duration.ZERO, Duration.ofHours(1)))) {
+            waitUntil(() -> countQueuedMail() == 0);
+        }
+        assertThat(relay.acceptedMail).hasSize(100);
+    }
+
     @Test
     void pendingReportsOccupyNoConnection() {
         activateScript(FORWARD);
