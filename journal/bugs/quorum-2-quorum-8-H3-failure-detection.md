@@ -23,7 +23,7 @@
 
 | Id | How it showed | Fix |
 | --- | --- | --- |
-| leader-2 | A node whose own link had flapped had long timeouts for all peers. It withheld its pre-vote for 3.3 s when another leader froze. | A grown timeout delays only a replica's own campaign. |
+| leader-2 | A node whose own link had flapped had long timeouts for all peers. It withheld its pre-vote for 3.3 s when another leader froze. | Once another voter has no leader, the configured timeout suffices. Only granting the pre-vote then was not enough: the node with the long timeout can have the only current log. |
 | leader-3 | A node that froze for 3 s every 10 s got its shards back each time, until its timeout covered the freezes. | For a minute after its timeout has grown, no leadership returns to it. By then the timeout has halved again. |
 
 **A killed leader** is replaced as fast as before. One client appended every 5 ms to a three-node cluster on four cores of a machine with a load of 50 to 110.

@@ -391,6 +391,7 @@ public final class Elector {
         ProbeRequest request = createProbeRequest(context.address(), node.getGroupId(), lastEntry)
                 .setReceiverState(StoredIndexes.findWitnessedState(
                         storageState.get().storedIndexes(), peer.toString(), node.getTerm()))
+                .setLeaderless(getRemoteLeader() == null)
                 .setHoldsAllCommittedEntries(holdsAllCommittedEntries())
                 .build();
         long sendNanos = System.nanoTime();
@@ -545,8 +546,11 @@ public final class Elector {
         if (!fence.lifted() && !fence.reports().containsKey(sender)) {
             probe(sender, node.getLastEntry());
         }
-        if (node.getMembership().listAllVoters().contains(sender)
-                && tick - lastActivityTick > 2 * EAGER_PROBING_TICKS) {
+        boolean isFromVoter = node.getMembership().listAllVoters().contains(sender);
+        if (isFromVoter && request.getLeaderless()) {
+            detector.onLeaderlessVoter();
+        }
+        if (isFromVoter && tick - lastActivityTick > 2 * EAGER_PROBING_TICKS) {
             lastActivityTick = tick;
         }
         ReplicaReport own = createOwnReport();
@@ -576,7 +580,7 @@ public final class Elector {
                 .setTimeMs(System.currentTimeMillis())
                 .setLeader(leading)
                 .setWouldVote(!leading
-                        && detector.isLeaderReplaceable()
+                        && getRemoteLeader() == null
                         && tick >= earliestGrantTick
                         && candidateEntry.isAtLeast(own.lastEntry())
                         && fence.allowsVote(Long.MAX_VALUE, candidateEntry))

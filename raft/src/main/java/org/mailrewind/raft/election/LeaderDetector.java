@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.concurrent.Ticks;
+import org.mailrewind.raft.replication.ElectionTimeouts;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcException.PeerState;
 
@@ -56,11 +57,14 @@ final class LeaderDetector {
     }
 
     /**
-     * Returns whether this replica would support another's campaign. A grown timeout delays only its own, because it may have
-     * grown while this node's own link was down.
+     * Notes that another voter has no leader. The configured timeout then suffices, because a longer one may have grown while
+     * this node's own link was down.
      */
-    boolean isLeaderReplaceable() {
-        return leader == null || silentTicks >= timeouts.getConfiguredTicks();
+    void onLeaderlessVoter() {
+        NodeAddress current = leader;
+        if (current != null && silentTicks >= timeouts.getConfiguredTicks()) {
+            expireLeader(current);
+        }
     }
 
     boolean isHeartbeatLate() {

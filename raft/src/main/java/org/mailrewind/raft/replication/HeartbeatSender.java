@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.mailrewind.raft.election.ElectionTimeouts;
 import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.proto.HeartbeatRequest;
 import org.mailrewind.rpc.NodeAddress;

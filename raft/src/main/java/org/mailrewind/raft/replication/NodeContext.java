@@ -11,7 +11,6 @@ import org.mailrewind.raft.concurrent.Ticks;
 import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
-import org.mailrewind.raft.election.ElectionTimeouts;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.NodeAddress;

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.mailrewind.raft.concurrent.Ticks;
+import org.mailrewind.raft.replication.ElectionTimeouts;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcException.PeerState;
 
@@ -127,16 +128,17 @@ class LeaderDetectorTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void grownTimeoutDoesNotDelayAnotherReplicasCampaign(long seed) {
+    void grownTimeoutEndsOnceAnotherVoterHasLostTheLeader(long seed) {
         Simulation simulation = new Simulation(seed, DEFAULT_TIMEOUT);
         simulation.overloadLeader(20);
-        assertThat(simulation.detector.isLeaderReplaceable()).isFalse();
-
+        simulation.detector.onLeaderlessVoter();
         simulation.leaderStallEndMs = Long.MAX_VALUE;
         simulation.runFor(600);
-
         assertThat(simulation.detector.getLeader()).isEqualTo(LEADER);
-        assertThat(simulation.detector.isLeaderReplaceable()).isTrue();
+
+        simulation.detector.onLeaderlessVoter();
+
+        assertThat(simulation.detector.getLeader()).isNull();
     }
 
     @ParameterizedTest

@@ -1,4 +1,4 @@
-package org.mailrewind.raft.election;
+package org.mailrewind.raft.replication;
 
 import java.time.Duration;
 import java.util.Collections;
@@ -14,9 +14,9 @@ import org.mailrewind.rpc.NodeAddress;
  */
 public final class ElectionTimeouts {
     /** Below half of the demotion timeout. A higher configured timeout never grows. */
-    static final Duration MAX_GROWN_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration MAX_GROWN_TIMEOUT = Duration.ofSeconds(4);
 
-    static final int STABLE_TICKS = 600;
+    public static final int STABLE_TICKS = 600;
     private static final long NEVER = Integer.MIN_VALUE;
 
     private final Duration configuredTimeout;
@@ -48,7 +48,7 @@ public final class ElectionTimeouts {
         return getPeer(address).timeout;
     }
 
-    int getConfiguredTicks() {
+    public int getConfiguredTicks() {
         return Ticks.toTicks(configuredTimeout);
     }
 
@@ -72,7 +72,7 @@ public final class ElectionTimeouts {
     }
 
     /** Notes that a replica has given up its leader on {@code address} because of silence. */
-    synchronized void recordSilentLeader(NodeAddress address) {
+    public synchronized void recordSilentLeader(NodeAddress address) {
         getPeer(address).suspicionTick = tick;
     }
 
