@@ -22,4 +22,4 @@ of 4 KB per second. The lag was at most 3.1 s. The backup's threads used 3.3 s o
 - A body is uploaded twice, in the log and in a checkpoint. Once would need log batches that refer to segment offsets.
 - Each group writes its run every 3 s: 9 million requests a day for 320 shards. One object per node would need an index for restores.
 - A leader that is paused between its quorum check and a deletion can delete a block that its successor has just reused. The upload lists the
-  blocks again before it writes a manifest, which narrows that to the pause itself. `backup verify` shows it, and the next checkpoint sends the block again.
+  blocks again before it writes a manifest, which narrows that to the pause itself. `backup verify` shows it, and the next checkpoint sends the block again. [Format 2](backup-format-2.md) has since closed this.
