@@ -208,9 +208,7 @@ public record ClusterBackup(EncryptedStore store, String id) {
 
     /** The latest run decides the end, even if the clocks were further ahead in an earlier one. */
     public List<TimeRange> listGroupRanges(int group, LongSupplier maxTimeMs) {
-        List<TimeRange> ranges = getGroup(group).readCatalog().runs().stream()
-                .flatMap(run -> TimeRange.findRestorable(run).stream())
-                .toList();
+        List<TimeRange> ranges = getGroup(group).readCatalog().listRestorableRanges();
         return ranges.isEmpty() || ranges.getLast().endMs() > maxTimeMs.getAsLong()
                 ? List.of()
                 : TimeRange.intersectRanges(

@@ -2,7 +2,9 @@ package org.mailrewind.backup.catalog;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -79,6 +81,19 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
 
     public boolean isManifestExpired(String manifestId) {
         return manifestId.compareTo(firstKeptId) < 0;
+    }
+
+    /** Returns a range for each restorable run. One whose log was found to have a hole ends before that. */
+    List<TimeRange> listRestorableRanges() {
+        Map<String, Long> intactEnds = new HashMap<>();
+        runs.forEach(run -> intactEnds.putAll(run.getIntactEndMsByRunIdMap()));
+        return runs.stream()
+                .map(run -> run.toBuilder()
+                        .setCompleteMs(
+                                Math.min(run.getCompleteMs(), intactEnds.getOrDefault(run.getId(), Long.MAX_VALUE)))
+                        .build())
+                .flatMap(run -> TimeRange.findRestorable(run).stream())
+                .toList();
     }
 
     /** Returns the manifests that the runs name. */

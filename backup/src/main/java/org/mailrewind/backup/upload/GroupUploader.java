@@ -19,12 +19,16 @@ import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.CommittedData.CheckpointLinks;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.wal.WalEntry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Backs up one group during one term of its leader. A store that is away until the log turns over leaves a gap, after which a new run
  * begins. {@link #uploadLog}, {@link #uploadCheckpointIfDue} and {@link #maintainStoreIfDue} each have their own thread.
  */
 final class GroupUploader {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupUploader.class);
+    private static final Duration GAP_WARNING_DURATION = Duration.ofHours(1);
     private static final int MAX_BATCH_BYTES = 4 << 20;
     private static final long MAINTENANCE_INTERVAL_MS = Duration.ofSeconds(10).toMillis();
 
@@ -45,6 +49,7 @@ final class GroupUploader {
     private volatile @Nullable OpenRun current;
     private volatile long restorableEndMs;
     private volatile boolean isUploadFailing;
+    private volatile long gapWarningEndMs = Long.MIN_VALUE;
 
     private long nextCheckpointAttemptMs = Long.MIN_VALUE;
     private long nextMaintenanceMs = Long.MIN_VALUE;
@@ -73,8 +78,11 @@ final class GroupUploader {
         return restorableEndMs;
     }
 
-    /** Describes a checkpoint that lacks an object. */
+    /** Describes a recent gap, or a checkpoint that lacks an object. */
     Optional<String> findWarning() {
+        if (leader.readMonotonicMs() < gapWarningEndMs) {
+            return Optional.of("the backup of " + backup.groupId() + " has a gap; `backup status` shows it");
+        }
         return Optional.ofNullable(current)
                 .filter(open ->
                         open.getRun().getCheckpointsList().stream().anyMatch(CheckpointSummary::getIsIncomplete))
@@ -85,17 +93,15 @@ final class GroupUploader {
     /** Uploads the entries that are committed now, and stores the run. */
     void uploadLog() throws IOException {
         boolean hasFailed = true;
-        OpenRun open;
         try {
-            open = uploadCommittedEntries();
+            uploadCommittedEntries();
             hasFailed = false;
         } finally {
             isUploadFailing = hasFailed;
         }
-        open.deleteObsoleteVersions();
     }
 
-    private OpenRun uploadCommittedEntries() throws IOException {
+    private void uploadCommittedEntries() throws IOException {
         OpenRun open = current;
         if (open == null) {
             open = RunResumption.resumeRun(leader);
@@ -116,7 +122,7 @@ final class GroupUploader {
         for (Run run = open.getRun(); run.getLastIndex() < committedIndex; ) {
             List<WalEntry> entries = data.readEntries(run.getLastIndex() + 1, committedIndex, MAX_BATCH_BYTES);
             if (entries.isEmpty()) {
-                return open;
+                return;
             }
             LogBatch batch = createBatch(entries)
                     .setCommittedMs(Math.max(committedMs, run.getCompleteMs()))
@@ -131,7 +137,6 @@ final class GroupUploader {
         open.updateRun(builder -> extendRun(builder, completeMs));
         open.storeRun();
         open.findStoredRun().flatMap(TimeRange::findRestorable).ifPresent(range -> restorableEndMs = range.endMs());
-        return open;
     }
 
     private Run.Builder extendRun(Run.Builder run, long completeMs) {
@@ -169,7 +174,12 @@ final class GroupUploader {
                     .setLastIndex(links.getIndex())
                     .setFinishedGeneration(previous.getRun().getFinishedGeneration())
                     .setFirstKeptId(previous.getRun().getFirstKeptId())
+                    .putAllIntactEndMsByRunId(previous.getIntactEnds())
                     .build();
+            if (!previous.getLatestManifestId().isEmpty()) {
+                LOG.warn("The backup of {} has a gap until its next checkpoint; see `backup status`", backup.groupId());
+                gapWarningEndMs = leader.readMonotonicMs() + GAP_WARNING_DURATION.toMillis();
+            }
             return new OpenRun(leader, run, List.of(), previous.getLatestManifestId());
         }
     }
@@ -227,6 +237,7 @@ final class GroupUploader {
         if (isAuditDue) {
             nextAuditMs = nowMs + MAINTENANCE_INTERVAL_MS * (1 + RunAudit.auditRun(backup, open) / LISTING_PAGE_SIZE);
         }
+        open.deleteObsoleteVersions();
         // A store that refuses writes may be full.
         if (leader.options().isUpgradeFinished()
                 && (nowMs >= nextPruningMs || (isAuditDue && isUploadFailing))

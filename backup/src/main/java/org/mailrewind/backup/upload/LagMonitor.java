@@ -73,7 +73,7 @@ final class LagMonitor {
         if (startMs < nextMeasurementMs) {
             return;
         }
-        nextMeasurementMs = startMs + BASE_INTERVAL_MS + INTERVAL_PER_GROUP_MS * groups.size();
+        nextMeasurementMs = startMs + BASE_INTERVAL_MS;
         long timeMs = options.clock().millis();
         Measurement previous = latest;
         long knownEndMs = previous == null ? timeMs : previous.endMs();
@@ -86,8 +86,10 @@ final class LagMonitor {
                             ClusterBackup.READ_CONCURRENCY, group -> readEnd(backup, group, knownEndMs)))
                     .min(Comparator.comparingLong(GroupEnd::endMs))
                     .orElseThrow();
+            boolean isCurrent = timeMs - oldest.endMs() <= MAX_CURRENT_LAG_MS;
+            nextMeasurementMs += isCurrent ? INTERVAL_PER_GROUP_MS * groups.size() : 0;
             publishMeasurement(
-                    timeMs - oldest.endMs() <= MAX_CURRENT_LAG_MS
+                    isCurrent
                             ? new Measurement(
                                     oldest.endMs(), timeMs, nextMeasurementMs + MAX_MEASUREMENT_MS, Optional.empty())
                             : new Measurement(

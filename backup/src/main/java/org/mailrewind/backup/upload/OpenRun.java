@@ -2,9 +2,10 @@ package org.mailrewind.backup.upload;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.GroupBackup;
@@ -25,6 +26,7 @@ final class OpenRun {
     private Run run;
     private volatile @Nullable StoredVersion stored;
     private volatile boolean isAbandoned;
+    private volatile @Nullable Long intactEndMs;
 
     /**
      * @param versions those of {@code run} that the store has
@@ -33,7 +35,7 @@ final class OpenRun {
     OpenRun(LeaderTerm leader, Run run, Collection<RunVersion> versions, String inheritedManifestId) {
         this.leader = leader;
         this.run = run;
-        this.versions = new TreeSet<>(versions);
+        this.versions = new ConcurrentSkipListSet<>(versions);
         this.inheritedManifestId = inheritedManifestId;
         startIndex = run.getLastIndex();
         isNew = versions.isEmpty();
@@ -74,6 +76,21 @@ final class OpenRun {
     /** Makes the leader begin a new run. */
     void abandonRun() {
         isAbandoned = true;
+    }
+
+    /** Makes the leader begin a new run, because the instants after {@code endMs} need a missing log batch. */
+    void abandonRunAt(long endMs) {
+        intactEndMs = endMs;
+        abandonRun();
+    }
+
+    /** Returns the value of {@code intact_end_ms_by_run_id} for the next run. */
+    Map<String, Long> getIntactEnds() {
+        Long endMs = intactEndMs;
+        if (endMs != null) {
+            return Map.of(getRun().getId(), endMs);
+        }
+        return lacksFirstVersion() ? getRun().getIntactEndMsByRunIdMap() : Map.of();
     }
 
     boolean isAbandoned() {

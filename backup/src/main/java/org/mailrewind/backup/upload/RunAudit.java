@@ -9,12 +9,14 @@ import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
 import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.Run;
+import org.mailrewind.backup.store.BackupException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Compares a run with the store's listings, so that later instants do not depend on a missing object. */
 final class RunAudit {
     private static final Logger LOG = LoggerFactory.getLogger(RunAudit.class);
+    private static final int MAX_READ_BATCH_COUNT = 16;
 
     private RunAudit() {}
 
@@ -32,7 +34,7 @@ final class RunAudit {
         List<String> manifestIds = backup.listManifestIds();
         Set<String> blockIds = backup.listBlockIds();
         Map<String, Boolean> isIncompleteById = new HashMap<>();
-        long logStartIndex = run.getCheckpointsList().getLast().getIndex();
+        CheckpointSummary start = run.getCheckpointsList().getLast();
         boolean hasLaterComplete = false;
         for (CheckpointSummary checkpoint : run.getCheckpointsList().reversed()) {
             String id = GroupBackup.getManifestId(run, checkpoint);
@@ -41,7 +43,7 @@ final class RunAudit {
                     : isCheckpointComplete(backup, id, blockIds);
             if (isComplete && !hasLaterComplete) {
                 hasLaterComplete = true;
-                logStartIndex = checkpoint.getIndex();
+                start = checkpoint;
             }
             isIncompleteById.put(id, !isComplete);
         }
@@ -53,14 +55,34 @@ final class RunAudit {
             return builder;
         });
         Set<LogRange> ranges =
-                Set.copyOf(backup.listLogRanges(run.getId(), logStartIndex).toList());
-        if (!ranges.containsAll(LogCoverage.selectRanges(ranges, logStartIndex, run.getLastIndex()))) {
+                Set.copyOf(backup.listLogRanges(run.getId(), start.getIndex()).toList());
+        List<LogRange> needed = LogCoverage.selectRanges(ranges, start.getIndex(), run.getLastIndex());
+        if (!ranges.containsAll(needed)) {
             LOG.warn(
                     "backup.url lacks log batches of {}, so a new run begins; `backup verify` names them",
                     backup.groupId());
-            open.abandonRun();
+            open.abandonRunAt(Math.max(
+                    start.getTimeMs(),
+                    findCompleteMs(
+                            backup,
+                            run,
+                            needed.stream().takeWhile(ranges::contains).toList())));
         }
         return blockIds.size() + ranges.size();
+    }
+
+    /** Returns the latest instant that {@code ranges} are known to cover, or zero. */
+    private static long findCompleteMs(GroupBackup backup, Run run, List<LogRange> ranges) {
+        try {
+            return ranges.reversed().stream()
+                    .limit(MAX_READ_BATCH_COUNT)
+                    .mapToLong(range -> backup.readLogBatch(run.getId(), range).getCompleteMs())
+                    .filter(timeMs -> timeMs > 0)
+                    .findFirst()
+                    .orElse(0);
+        } catch (BackupException.DamagedException _) {
+            return 0;
+        }
     }
 
     static boolean isCheckpointComplete(GroupBackup backup, String manifestId, Set<String> blockIds) {

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.backup.catalog.TimeRange;
 
 /** A missing or damaged object is named, and costs only the instants that need it. */
 final class LostObjectTest extends StoreFixture {
@@ -94,6 +95,12 @@ final class LostObjectTest extends StoreFixture {
         runCycles(4);
 
         assertThat(listProblems()).containsExactly(batch + " is missing");
+        assertThat(backup.listRestorableRanges())
+                .hasSize(2)
+                .first()
+                .extracting(TimeRange::endMs)
+                .isEqualTo(timeMs);
+        assertThat(uploader.findWarning()).get().asString().contains("has a gap");
         assertRestores(timeMs);
         assertRestoresEverything();
     }

@@ -107,6 +107,56 @@ final class PrunerTest extends StoreFixture {
     }
 
     @Test
+    void pruningDuringAnUploadKeepsItsBlocks() throws IOException {
+        group.commitCommand();
+        interceptor = (method, name, effect) -> {
+            if (method == Method.PUT && name.contains("/checkpoints/")) {
+                assertThat(uploader.maintainStoreIfDue()).isTrue();
+            }
+            effect.run();
+        };
+
+        uploader.uploadLog();
+        uploader.uploadCheckpointIfDue(checkDiskSpace);
+
+        assertThat(store.listNames("/blocks/")).hasSize(2);
+    }
+
+    @Test
+    void manifestThatTheSuccessorMayMissIsNotAddedToTheRun() throws IOException {
+        group.commitCommand();
+        GroupUploader deposed = uploader;
+        deposed.uploadLog();
+        interceptor = (method, _, effect) -> {
+            if (method == Method.PUT && store.listNames("/blocks/").size() == 2) {
+                electLeader(1);
+            }
+            effect.run();
+        };
+
+        assertThatThrownBy(() -> deposed.uploadCheckpointIfDue(checkDiskSpace)).hasMessageContaining("no longer leads");
+        assertThat(store.listNames("/checkpoints/")).hasSize(1);
+    }
+
+    @Test
+    void storeThatRefusesDeletionsKeepsItsUploads() throws IOException {
+        runCycles(3);
+        interceptor = (method, name, effect) -> {
+            if (method == Method.DELETE) {
+                throw new BackupException("cannot delete " + name);
+            }
+            effect.run();
+        };
+
+        for (int count = 0; count < 10; count++) {
+            group.commitCommand();
+            uploader.uploadLog();
+        }
+
+        assertRestores(group.nowMs);
+    }
+
+    @Test
     void fullStoreIsPrunedAndTheBackupResumes() throws IOException {
         runCycles(RETENTION);
         int capacity = store.objects().size();

@@ -76,9 +76,12 @@ final class BackupCommands extends BaseCommand {
                                 + formatBackupWarnings());
             }
             Thread.sleep(POLL_INTERVAL);
+            boolean hadEnd = status.hasNonNull("end");
             status = getClient().get(Resource.of("backup"));
-            // The clocks may have been set back.
-            requiredEnd = Collections.min(List.of(requiredEnd, getLatestLeaderTime(status)));
+            // The clocks may have been set back. An end from before that is hidden until they reach it again.
+            requiredEnd = hadEnd
+                    ? Collections.min(List.of(requiredEnd, getLatestLeaderTime(status)))
+                    : getLatestLeaderTime(status);
         }
         printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
     }
@@ -106,7 +109,7 @@ final class BackupCommands extends BaseCommand {
             return false;
         }
         Instant end = Instant.parse(status.path("end").asText());
-        return !end.isBefore(requiredEnd) && !end.isAfter(getLatestLeaderTime(status));
+        return end.isAfter(requiredEnd) && !end.isAfter(getLatestLeaderTime(status));
     }
 
     @Command(
