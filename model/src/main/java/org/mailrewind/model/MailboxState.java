@@ -93,5 +93,10 @@ public interface MailboxState {
     /** Returns the number of the last undo that cut this mailbox over, or zero. */
     long getLastUndo();
 
+    /** Returns the version of the rules with which live verbs apply. */
+    default RulesVersion getRulesVersion() {
+        return RulesVersion.LATEST;
+    }
+
     void setLastUndo(long undo);
 }

@@ -1,9 +1,19 @@
 package org.mailrewind.replay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.Guard;
+import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.rules.LiveVerbs;
+import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** Replay guards a family even while it exceeds {@link Guard#MAX_MESSAGE_COUNT}. */
 class LargeFamilyTest extends ReplayScenario {
@@ -21,6 +31,49 @@ class LargeFamilyTest extends ReplayScenario {
         assertRecords(repairFilter("INBOX"), "restored delete-overridden (c)");
         assertMessages("INBOX");
         assertRecords(mailbox.verify(0));
+    }
+
+    @Test
+    void replayedFlagWriteTouchesOnlyItsMessage() {
+        MessageId id = deliverWithCopies();
+        MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(0, "INBOX"));
+        assertThat(replay.takeTouchedIds()).isNull();
+
+        mailbox.log(TestVerbs.addFlags("label"), id);
+        mailbox.catchUp(replay);
+
+        assertThat(replay.takeTouchedIds()).containsExactly(id.value());
+        assertThat(replay.computeDiff(mailbox)).isEqualTo(mailbox.computeDiff(mailbox.createFilterRepair(0, "INBOX")));
+    }
+
+    @Test
+    void liveFlagWriteReadsNoOtherMessageOfAGuardedFamily() {
+        MessageId id = deliverWithCopies();
+        repairFilter("INBOX");
+        Guard guard = mailbox.state.getMessage(id).guard();
+        assertThat(guard.familyId()).isPositive();
+        Set<String> methodNames = new HashSet<>();
+        MailboxState observed = (MailboxState) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {MailboxState.class}, (_, method, arguments) -> {
+                    methodNames.add(method.getName());
+                    return method.invoke(mailbox.state, arguments);
+                });
+
+        LiveVerbs.apply(
+                observed,
+                HistoryRecord.newBuilder()
+                        .setPosition(100)
+                        .setVerb(TestVerbs.addFlags("label").addMessages(mailbox.nameMessage(id))));
+
+        assertThat(methodNames).contains("putMessage").doesNotContain("listFamily");
+        assertThat(mailbox.state.getMessage(id).guard()).isEqualTo(guard);
+    }
+
+    private MessageId deliverWithCopies() {
+        MessageId id = mailbox.deliver("Junk");
+        mailbox.log(TestVerbs.copyTo("Archive"), id);
+        mailbox.log(TestVerbs.copyTo("Sent"), id);
+        return id;
     }
 
     private MessageId[] listJunkIds(int maxCount) {

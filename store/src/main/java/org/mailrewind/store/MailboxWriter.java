@@ -25,6 +25,7 @@ import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RecordingState;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.legacy.LegacyVerbs;
 import org.mailrewind.model.proto.AdoptGuards;
 import org.mailrewind.model.proto.ChangeKind;
@@ -579,6 +580,11 @@ public final class MailboxWriter extends StoredMailbox {
                     : Objects.requireNonNull(findForwardedFamilies(finder).get(member.emailId()));
             family.forEach(message -> cachedMessages.putIfAbsent(message.id(), message));
             return family.stream().map(this::readMessage).toList();
+        }
+
+        @Override
+        public RulesVersion getRulesVersion() {
+            return RulesVersion.forFeatureLevel(getFeatureLevel());
         }
 
         /** The families of one verb share a search, because it can take a scan. */

@@ -15,6 +15,7 @@ import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
+import org.mailrewind.model.FeatureLevel;
 
 /** Derives the directives that take a shard which has lost the end of its log to the present state of the undos. */
 public final class LostDirectives {
@@ -119,7 +120,7 @@ public final class LostDirectives {
 
     private static void addSteps(CoordinatorState state, Undo recorded, long shardSequence, List<Step> steps) {
         boolean isCommitted = recorded.getState() == UndoState.UNDO_STATE_COMMITTED;
-        Undo undo = isCommitted ? endRangeAtCommit(recorded) : recorded;
+        Undo undo = isCommitted ? endRangeAtCommit(state, recorded) : recorded;
         if (UndoDirectives.getStep(undo) == UndoStep.UNDO_STEP_COMMIT) {
             steps.add(new Step(createReplay(state, undo), undo.getSequence() - 1 > shardSequence));
         }
@@ -133,7 +134,7 @@ public final class LostDirectives {
      * A range without an end reaches to each mailbox's cutover, and would now include what users did after the original
      * one. The version of an activated filter ends its own range.
      */
-    private static Undo endRangeAtCommit(Undo undo) {
+    private static Undo endRangeAtCommit(CoordinatorState state, Undo undo) {
         Repair repair = undo.getRepair();
         boolean isOpenEnded = !repair.hasUntil()
                 && (repair.getCancelledClientsCount() > 0
@@ -142,8 +143,10 @@ public final class LostDirectives {
                         || (repair.hasFilterSource() && undo.getActivatedFilterVersion() == 0));
         return isOpenEnded
                 ? undo.toBuilder()
-                        .setRepair(
-                                repair.toBuilder().setUntil(Point.newBuilder().setTimeMs(undo.getFinishedMs())))
+                        .setRepair(repair.toBuilder()
+                                .setUntil(Point.newBuilder().setTimeMs(undo.getFinishedMs()))
+                                .setIsUntilCommitEnd(repair.hasUserFilterSource()
+                                        && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)))
                         .build()
                 : undo;
     }

@@ -100,7 +100,9 @@ final class RepairValidator {
         Operation operation = States.findOperation(state, id)
                 .orElseThrow(() -> Refusals.createInvalidArgument(
                         "there is no " + name + "; `operation list` shows the operations"));
-        if (operation.getCompletedMs() == 0) {
+        // The commit stops a purge on each of its shards.
+        boolean canStop = operation.hasPurge() && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5);
+        if (operation.getCompletedMs() == 0 && !canStop) {
             throw Refusals.createConflict(name + " is still running; wait until `operation list` shows it as finished");
         }
         long startMs = operation.getOrigin().getTimeMs();

@@ -1158,6 +1158,34 @@ class CommandsTest extends CommandsFixture {
     }
 
     @Test
+    void repeatOfALostCommitStillInstallsTheUsersScript() {
+        bootstrapCluster();
+        Command.Builder opening = createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                Repair.newBuilder().setUserFilterSource("keep;").build());
+        opening.getOpenUndoBuilder().getScopeBuilder().addAddresses("ann@example.com");
+        runUndo(opening);
+        assertThat(LostDirectives.listLegacySteps(state, 0))
+                .extracting(step -> step.directive().getRepair().getIsUntilCommitEnd())
+                .containsExactly(true, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "5, false"})
+    void runningPurgeCanBeCancelledFromLevel5(int level, boolean isRefused) {
+        bootstrapClusterAtLevel(level);
+        submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));
+
+        send(createOpening(
+                UNDO_GOAL_MANUAL,
+                START,
+                Repair.newBuilder().addCancelledOperations(1).build()));
+
+        assertThat(state.getUndosList().isEmpty()).isEqualTo(isRefused);
+    }
+
+    @Test
     void frequentActionDisplacesOnlyItsOwnAuditEntries() {
         bootstrapCluster();
         submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("Junk")));

@@ -124,6 +124,29 @@ public final class FamilyTimeline {
         limits = limits.computeNext(family, after, context);
     }
 
+    /**
+     * Replays an uncancelled {@code verb} in time that is independent of the family's size, if it changes at most the flags
+     * of its operands, here and in the cutover's result. Otherwise it does nothing, and returns false.
+     */
+    public boolean tryReplayLocally(FamilyVerb verb, Family live, RuleContext context) {
+        Verb action = verb.verb();
+        if (!FamilyVerb.isPlainFlagVerb(action)
+                || verb.isForwarded()
+                || (family.getGuard() != null && !family.hasKeptMessage())
+                || (Verbs.isOpening(action)
+                        && (family.getGuard() != null || live.getGuard() != null || savedImages != null))) {
+            return false;
+        }
+        for (FamilyVerb.Operand operand : verb.operands()) {
+            Message message = family.findMessage(operand.id());
+            if (message == null || VerbEffects.isMovedByFlagging(action.getSetFlags(), operand, message)) {
+                return false;
+            }
+        }
+        new VerbEffects(this, verb, live, context).applyVerb();
+        return true;
+    }
+
     /** Returns the family after the new cutover, without changing this timeline. The caller must not change the result. */
     public Family computeCutoverResult(Family live, RuleContext context) {
         boolean canReturn = family.getGuard() != null && !family.hasKeptMessage();

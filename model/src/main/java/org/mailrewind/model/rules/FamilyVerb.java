@@ -5,10 +5,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.NamedMessage;
+import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 
 /**
@@ -56,6 +59,15 @@ public record FamilyVerb(
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code verb} is a Fetch, or adds or removes other flags than \Deleted. */
+    static boolean isPlainFlagVerb(Verb verb) {
+        SetFlags setFlags = verb.getSetFlags();
+        return verb.hasFetch()
+                || (verb.hasSetFlags()
+                        && setFlags.getOperation() != FlagOperation.FLAG_OPERATION_REPLACE
+                        && !Flags.hasAny(setFlags.getFlags(), Flags.DELETED));
     }
 
     /** Returns the id of the message that a Copy creates from {@code source}. */

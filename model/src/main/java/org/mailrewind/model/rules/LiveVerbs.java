@@ -17,6 +17,7 @@ import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.RecordingState;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Cutover;
@@ -40,11 +41,13 @@ public final class LiveVerbs implements RuleContext {
     private final RecordingState state;
     private final long position;
     private final Verb verb;
+    private final RulesVersion rules;
 
     /** The message that rule 9 has returned in the current family. */
     private @Nullable MessageId returnedId;
 
-    private LiveVerbs(RecordingState state, long position, Verb verb) {
+    private LiveVerbs(RecordingState state, long position, Verb verb, RulesVersion rules) {
+        this.rules = rules;
         this.state = state;
         this.position = position;
         this.verb = verb;
@@ -67,7 +70,7 @@ public final class LiveVerbs implements RuleContext {
             boolean createsMessages = repeatOf == 0 || !state.hasMessage(new EmailId(repeatOf));
             record.setVerb(Deliveries.applyLive(state, record.getPosition(), verb.getDeliver(), createsMessages));
         } else {
-            new LiveVerbs(state, record.getPosition(), verb).applyVerb();
+            new LiveVerbs(state, record.getPosition(), verb, live.getRulesVersion()).applyVerb();
         }
         state.addImages();
         return record.build();
@@ -79,7 +82,14 @@ public final class LiveVerbs implements RuleContext {
             state.ensureFolder(destination);
         }
         switch (verb.getActionCase()) {
-            case FETCH, SET_FLAGS, COPY, MOVE, EXPUNGE, PURGE -> applyToNamedFamilies();
+            case FETCH, SET_FLAGS -> {
+                if (cannotChangeGuards()) {
+                    applyToNamedMessages();
+                } else {
+                    applyToNamedFamilies();
+                }
+            }
+            case COPY, MOVE, EXPUNGE, PURGE -> applyToNamedFamilies();
             case APPEND -> appendEmail(verb.getAppend());
             case RESTORE -> restoreMessages(verb.getRestore());
             case CONFIRM_SEEN, CHANGE_SCRIPT -> {}
@@ -97,6 +107,24 @@ public final class LiveVerbs implements RuleContext {
             case FOLLOW_UP -> replaceNotice(verb.getFollowUp());
             case DELIVER, ADOPT_GUARDS, ACTION_NOT_SET ->
                 throw new IllegalArgumentException("the rules cannot apply the verb " + verb);
+        }
+    }
+
+    private boolean cannotChangeGuards() {
+        return rules.isAtLeast(RulesVersion.V5)
+                && FamilyVerb.isPlainFlagVerb(verb)
+                && !Verbs.isOpening(verb)
+                && verb.getMessagesList().stream().noneMatch(NamedMessage::getForwarded);
+    }
+
+    /** Reads no other member of a family, which can have thousands. */
+    private void applyToNamedMessages() {
+        for (int ordinal = 0; ordinal < verb.getMessagesCount(); ordinal++) {
+            Message message = getNamedMessage(verb.getMessages(ordinal));
+            Operand operand = Operand.of(verb, ordinal, message);
+            FamilyUpdate update = applyRules(new Family(List.of(message)), List.of(operand));
+            new FamilyUpdate(update.verb(), update.before(), update.after(), message.guard(), null)
+                    .writeOperand(state, operand);
         }
     }
 

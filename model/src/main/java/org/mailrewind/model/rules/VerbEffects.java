@@ -110,14 +110,18 @@ record VerbEffects(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleCo
             context.reportEvent(message.id(), Event.DELETION_IGNORED);
         }
         Message result = message.withFlags(flags);
-        if (Verbs.addsAny(setFlags, Flags.FLAGGED | Flags.ANSWERED)
-                && !message.folder().equals(operand.observedFolder())
-                && DisposalFolders.contains(message.folder())) {
+        if (isMovedByFlagging(setFlags, operand, message)) {
             result = result.withFolder(
                     context.hasFolder(operand.observedFolder()) ? operand.observedFolder() : FolderNames.INBOX);
             context.reportEvent(message.id(), Event.MOVED_BY_FLAGGING);
         }
         putMessage(result);
+    }
+
+    static boolean isMovedByFlagging(SetFlags setFlags, Operand operand, Message message) {
+        return Verbs.addsAny(setFlags, Flags.FLAGGED | Flags.ANSWERED)
+                && !message.folder().equals(operand.observedFolder())
+                && DisposalFolders.contains(message.folder());
     }
 
     private void moveMessage(Operand operand, Message message, String destination) {

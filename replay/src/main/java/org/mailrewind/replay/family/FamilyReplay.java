@@ -80,17 +80,45 @@ final class FamilyReplay {
         context.messageCount += getMessageCount();
     }
 
+    /** Replays an uncancelled record that changes only the flags of {@code part.images}, or else returns false. */
+    boolean tryReplayLocally(RecordOutline outline, FamilyRecord part, ReplayContext context) {
+        if ((outline.getAction() != Verb.ActionCase.FETCH && outline.getAction() != Verb.ActionCase.SET_FLAGS)
+                || part.deletesEdition
+                || part.images.size() != part.ordinals.size()) {
+            return false;
+        }
+        HistoryRecord record = outline.parseRecord();
+        for (int ordinal : part.ordinals) {
+            if (record.getVerb().getMessages(ordinal).hasPendingReturn()) {
+                return false;
+            }
+        }
+        FamilyVerb verb = part.createVerb(outline, live, context.planner);
+        if (!timeline.tryReplayLocally(verb, live, context.selectRecord(record.getPosition(), timeline.getFamily()))) {
+            return false;
+        }
+        LiveFamilies.applyImages(live, part.images, context);
+        readEarlierReleaseState(verb, part, live, context);
+        observeImages(record.getVerb(), part, false, context);
+        cachedResult = null;
+        return true;
+    }
+
+    private void observeImages(Verb verb, FamilyRecord part, boolean isCancelledByOpenUndo, ReplayContext context) {
+        for (MessageImages images : part.images) {
+            context.reasons.recordImages(images, verb, isCancelledByOpenUndo);
+            context.changedVerdicts.observeImages(images, verb);
+            updateDelivered(verb, images);
+        }
+    }
+
     void replayRecord(RecordOutline outline, FamilyRecord part, long cancellingUndo, ReplayContext context) {
         HistoryRecord record = outline.parseRecord();
         RuleContext rules = context.selectRecord(record.getPosition(), timeline.getFamily());
         FamilyVerb verb = part.createVerb(outline, live, context.planner);
         Family after = LiveFamilies.applyRecord(live, record, part.images, context);
         readEarlierReleaseState(verb, part, after, context);
-        for (MessageImages images : part.images) {
-            context.reasons.recordImages(images, record.getVerb(), cancellingUndo == context.openUndo);
-            context.changedVerdicts.observeImages(images, record.getVerb());
-            updateDelivered(record.getVerb(), images);
-        }
+        observeImages(record.getVerb(), part, cancellingUndo == context.openUndo, context);
         if (record.getVerb().hasCutover() || record.getVerb().hasRenameFolder()) {
             delivered = null;
         }

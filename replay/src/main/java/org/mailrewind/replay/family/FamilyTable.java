@@ -104,6 +104,10 @@ final class FamilyTable {
         for (FamilyRecord part : parts) {
             part.family.pendingRecord = null;
             if (outline.getPosition() >= part.family.startPosition) {
+                if (cancellingUndo == 0 && part.family.tryReplayLocally(outline, part, context)) {
+                    markTouched(part.images);
+                    continue;
+                }
                 markTouched(part.family);
                 part.family.replayRecord(outline, part, cancellingUndo, context);
                 markTouched(part.family);
@@ -228,6 +232,13 @@ final class FamilyTable {
             family.visitFolders(
                     folder -> index.computeIfAbsent(folder, _ -> Collections.newSetFromMap(new IdentityHashMap<>(1)))
                             .add(family));
+        }
+    }
+
+    private void markTouched(List<MessageImages> changed) {
+        Long2LongMap touched = touchedMessages;
+        if (touched != null) {
+            changed.forEach(images -> touched.put(images.getMessageId(), images.getEmailId()));
         }
     }
 

@@ -24,16 +24,21 @@ final class LiveFamilies {
         for (LayoutEvent event : record.getLayoutEventsList()) {
             after.listMessages().forEach(message -> after.putMessage(followEvent(message, event, record.getVerb())));
         }
+        applyImages(after, images, context);
+        after.loadStoredGuard();
+        return after;
+    }
+
+    /** Changes the messages of {@code family}, but not its guard. */
+    static void applyImages(Family family, List<MessageImages> images, ReplayContext context) {
         for (MessageImages image : images) {
             if (image.hasAfter()) {
                 Message message = Message.fromImage(image.getMessageId(), image.getEmailId(), image.getAfter());
-                after.putMessage(context.internMessage(message, before.findMessage(message.id())));
+                family.putMessage(context.internMessage(message, family.findMessage(message.id())));
             } else if (!image.getUnchanged()) {
-                after.removeMessage(new MessageId(image.getMessageId()));
+                family.removeMessage(new MessageId(image.getMessageId()));
             }
         }
-        after.loadStoredGuard();
-        return after;
     }
 
     /** Returns the guard for which a record of release 0.3.0 has a pending return, or null. */

@@ -45,7 +45,9 @@ public final class ShardTransaction {
     /** Refuses the operation's further writes, which would follow the cutover of an undo that cancels it. */
     public void stopOperation(long id) {
         StoredOperation operation = shard.getOperation(id);
-        if (operation.started() && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        // From level 5, a purge can still be on its way to this shard.
+        if (shard.getFeatureLevel()
+                .isAtLeast(operation.started() ? FeatureLevel.RELEASE_0_4 : FeatureLevel.RELEASE_0_5)) {
             shard.putOperation(id, operation.finish());
         }
     }

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,19 @@ class FamilyLinksTest extends UndoFixture {
 
         runUndo(createFilterRepair("if header :is \"Subject\" \"phishing\" { discard; }"));
 
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @Test
+    void onlyTheCommitStopsACancelledImport() {
+        importEmail(1);
+        replayUndo(Repair.newBuilder().addCancelledOperations(1));
+        call(upload("INBOX", "during the preview").setOperationId(1));
+
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThatThrownBy(() -> call(upload("INBOX", "late").setOperationId(1)))
+                .hasMessageContaining("has stopped it");
         assertThat(listMessages()).isEmpty();
     }
 

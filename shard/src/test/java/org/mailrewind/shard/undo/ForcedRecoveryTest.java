@@ -444,6 +444,20 @@ class ForcedRecoveryTest extends UndoFixture {
     }
 
     @Test
+    void purgeThatArrivesAfterItsCancellationRemovesNothing() {
+        deliverEmail("invoice");
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+
+        call(ControlRequest.newBuilder()
+                .setPurge(PurgeRequest.newBuilder()
+                        .setOperationId(1)
+                        .setFolder("INBOX")
+                        .setReceivedBeforeMs(Long.MAX_VALUE)));
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
     void recoveredShardAwaitsFeatureLevel3(@TempDir Path directory) throws IOException {
         ShardOptions options = ShardOptions.defaults(directory).withClusterFeatureLevel(() -> FeatureLevel.RELEASE_0_2);
         try (EmbeddedShard upgrading = new EmbeddedShard(options, service)) {

@@ -175,6 +175,22 @@ class UserFilterUndoTest extends UserFilterFixture {
     }
 
     @Test
+    void repeatedCommitReplacesTheScriptAlsoAfterTheLostOne() {
+        activateScript("discard;");
+        deliverEmail("early");
+        Repair.Builder repair = Repair.newBuilder()
+                .setUserFilterSource("keep;")
+                .setUntil(createSnapshot())
+                .setIsUntilCommitEnd(true);
+        deliverEmail("after the recovery");
+
+        runUndo(repair);
+        deliverEmail("new");
+
+        assertThat(listMessages()).containsExactly("INBOX: after the recovery", "INBOX: early", "INBOX: new");
+    }
+
+    @Test
     void userFilterRepairsABadRuleAndBecomesActive() {
         activateScript("if header :is \"Subject\" \"a\" { reject \"no\"; } else { discard; }");
         ScriptSet original = listScripts();

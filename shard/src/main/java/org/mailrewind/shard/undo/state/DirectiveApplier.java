@@ -243,6 +243,9 @@ public final class DirectiveApplier {
         if (step == UNDO_STEP_COMMIT && reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
             next.setCommitPosition(reader.getPosition());
         }
+        if (step == UNDO_STEP_COMMIT && reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            repair.getRepair().getCancelledOperationsList().forEach(transaction::stopOperation);
+        }
         if (step == UNDO_STEP_COMMIT && directive.getIsConcurrent()) {
             // A recovered coordinator may have yet to adopt an undo that is open here.
             next.setFirstOpenUndo(UndoRows.listActiveStates(reader).stream()
@@ -286,7 +289,9 @@ public final class DirectiveApplier {
             checkAdoptedOperations(directive, resolved.getRewindPosition(), reader);
         }
         Repair repair = requested.build();
-        repair.getCancelledOperationsList().forEach(transaction::stopOperation);
+        if (!reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            repair.getCancelledOperationsList().forEach(transaction::stopOperation);
+        }
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
         if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY || repeatsReplay(directive, current)) {
             resolved.setRulesVersion(

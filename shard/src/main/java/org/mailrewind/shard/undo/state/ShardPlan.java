@@ -271,7 +271,9 @@ public final class ShardPlan {
 
     public @Nullable String findInstalledSource(long undo) {
         var repair = getRepair(undo).getRepair();
-        return repair.hasUserFilterSource() && !repair.hasUntil() ? repair.getUserFilterSource() : null;
+        return repair.hasUserFilterSource() && (!repair.hasUntil() || repair.getIsUntilCommitEnd())
+                ? repair.getUserFilterSource()
+                : null;
     }
 
     /** Returns whether the open repair can change a mailbox that has no verb in the window. */
@@ -312,6 +314,9 @@ public final class ShardPlan {
                 ? new PositionRange(
                         resolved.getSincePosition(), Math.min(untilPosition, resolved.getClientUntilPosition()))
                 : range;
+        PositionRange userFilterRange = requested.getIsUntilCommitEnd()
+                ? new PositionRange(resolved.getSincePosition(), Long.MAX_VALUE)
+                : clientRange;
         return new Repair(
                 resolved.getUndo(),
                 resolved.getRewindPosition(),
@@ -322,6 +327,6 @@ public final class ShardPlan {
                 clientRange,
                 Set.copyOf(requested.getRevertedUndosList()),
                 requested.hasRescan() ? getRescanRange(resolved) : null,
-                requested.hasUserFilterSource() ? clientRange : null);
+                requested.hasUserFilterSource() ? userFilterRange : null);
     }
 }

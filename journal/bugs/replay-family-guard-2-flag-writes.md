@@ -1,0 +1,15 @@
+# Each flag write visited every copy of its email (replay-family, guard-2)
+
+**Found by** the project's release checks, and confirmed by an independent tester (a model).
+
+**How it showed.** A commit fell behind a session that flagged copies of one email, and each `STORE` on a guarded email with 65,536 copies blocked its shard for up to 1 s.
+
+**Cause.** The rules take whole families. Each record copied the live family, counted it twice, and marked all its messages for the stage.
+
+**Fix.** A `Fetch`, or a `SetFlags` that leaves `\Deleted` alone and is not forwarded, starts no guard and changes no folder. From feature level 5 a live
+write of that kind, other than an opening, reads only its messages. Replay applies it in place (`FamilyTimeline.tryReplayLocally`).
+
+**What remains.** Moves, deletions, and the opening that ends a guard still visit the family.
+
+**Tests.** Two cases of `LargeFamilyTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,
+`undo/write_to_large_guarded_family_is_slow.py`.
