@@ -22,3 +22,6 @@ A gap that a shard logged below level 5 still ends the ranges of the whole scope
 
 **A fault of the first fix.** The commit added its stages to the repair, so `ReplayCache` no longer matched it, and every commit repeated the
 preview's replays. It showed because a test of cached replays passed without its own fix.
+
+**horizon-5.** A tester (a model) found that `undo verify` cleared that `error`. The text is now also the undo's `omission`, which the status and the
+report keep (`StagedCommitsTest.omissionOutlastsAVerification`).

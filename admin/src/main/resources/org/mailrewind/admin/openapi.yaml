@@ -201,6 +201,14 @@ paths:
       parameters: [{$ref: "#/components/parameters/ImportId"}]
       requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string}}}}}}
       responses: {"200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}}}}}}}
+  /api/v1/mailboxes/{address}/matches:
+    post:
+      summary: "Import: confirm that the source has these stored messages too, so that they stay if the import that stored them is cancelled"
+      parameters:
+        - {$ref: "#/components/parameters/ImportId"}
+        - {name: folder, in: query, required: true, schema: {type: string}}
+        - {name: uids, in: query, required: true, schema: {type: string}, description: "Up to 256 UIDs, separated by commas"}
+      responses: {"200": {description: OK}}
   /api/v1/mailboxes/{address}/inventory:
     get:
       summary: "Import (admin token): a folder's messages, as `GET .../messages` lists them. With `uids`, only those, each with the SHA-256 of its email."
@@ -1027,6 +1035,7 @@ components:
         open_undos: {type: array, items: {type: string}, description: "The ids of all open undos, oldest first. Absent from `GET /undos`."}
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
         skipped_mailboxes: {type: array, items: {type: string}}
+        omission: {type: [string, "null"], description: "The shards or the later mail that the commit has left out"}
         shortened_mailboxes:
           type: array
           description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history
@@ -1072,6 +1081,7 @@ components:
         withdrawn_mail: {type: integer, description: The unsent mail that the commit takes out of the outbox}
         already_sent_mail: {type: integer, description: The sent mail that the repaired timeline would not have sent}
         skipped_mailboxes: {type: array, items: {type: string}}
+        omission: {type: [string, "null"], description: "The shards or the later mail that the commit has left out"}
         shortened_mailboxes:
           type: array
           description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history

@@ -41,4 +41,9 @@ public final class HistoryRecords {
         }
         return entry.build();
     }
+
+    /** Returns whether an import has named stored messages that its source has too. */
+    public static boolean isImportConfirmation(HistoryRecord record) {
+        return record.getOperationId() != 0 && record.getVerb().hasSetFlags();
+    }
 }

@@ -43,11 +43,13 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.ReadEmail;
+import org.mailrewind.client.proto.StoreFlags;
 import org.mailrewind.client.proto.SubscribeRequest;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.proto.FlagOperation;
 
 /** The requests behind {@code mailbox import} and {@code mailbox export}. Reading here marks nothing as shown. */
 public final class MigrationRoutes {
@@ -82,6 +84,8 @@ public final class MigrationRoutes {
                 "zone_minutes",
                 "uid");
         router.addAction("POST", "/mailboxes/{address}/subscriptions", this::importSubscription, "operation_id");
+        router.addAction(
+                "POST", "/mailboxes/{address}/matches", this::confirmMatches, "operation_id", "folder", "uids");
         router.addAction("GET", "/mailboxes/{address}/inventory", this::listInventory);
         router.addAction("GET", "/mailboxes/{address}/messages", request -> listMessages(request, "mailbox export"));
         router.addAction("GET", "/mailboxes/{address}/emails", this::readSmallEmails);
@@ -149,6 +153,31 @@ public final class MigrationRoutes {
         runAuditedImport(
                 request, address, () -> checkMailboxExists(address), () -> setSubscribed(request, address, name, true));
         return Json.createObject().put("name", name);
+    }
+
+    /** Logs that the import relies on stored messages, so that they outlast the cancellation of the import that stored them. */
+    private JsonNode confirmMatches(Request request) throws InterruptedException {
+        String address = MailboxRoutes.getAddress(backend, request);
+        UidSet uids = parseUids(request.getParameter("uids"));
+        long operationId = Arguments.findImportId(request);
+        if (operationId == 0) {
+            throw ApiException.invalid("the query parameter 'operation_id' is required");
+        }
+        FolderStatus folder = getFolder(address, FolderNames.validate(request.getParameter("folder")));
+        backend.checkUpgradeFinished("import");
+        long resumeUid = 1;
+        while (resumeUid != 0) {
+            StoreFlags.Builder confirmation = StoreFlags.newBuilder().setOperation(FlagOperation.FLAG_OPERATION_ADD);
+            confirmation
+                    .getSelectionBuilder()
+                    .setFolderId(folder.getId())
+                    .setUids(uids.startingAt(resumeUid).toProto());
+            MailboxResponse response = backend.callMailbox(
+                    address,
+                    MailboxRequest.newBuilder().setOperationId(operationId).setStoreFlags(confirmation));
+            resumeUid = Integer.toUnsignedLong(response.getResumeUid());
+        }
+        return Json.createObject();
     }
 
     private MailboxResponse setSubscribed(Request request, String address, String name, boolean subscribed) {

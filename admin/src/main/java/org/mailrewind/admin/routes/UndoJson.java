@@ -84,6 +84,7 @@ final class UndoJson {
         json.set("rescan", describeRescan(undo));
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
+        json.put("omission", Json.toNullIfEmpty(undo.getOmission()));
         json.set("shortened_mailboxes", describeErrors(undo.getSummary().getShortenedMailboxesList()));
         addProgress(json, undo);
         return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
@@ -123,6 +124,7 @@ final class UndoJson {
         json.set("filter_after_commit", describeFilterForecast(undo));
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
+        json.put("omission", Json.toNullIfEmpty(undo.getOmission()));
         json.set("shortened_mailboxes", describeErrors(undo.getSummary().getShortenedMailboxesList()));
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("unavailable_shards", Json.toArray(summary.getUnavailableShardsList()));

@@ -85,7 +85,8 @@ final class UndoText {
     private static String formatUnrepairedMailboxes(JsonNode undo) {
         return formatSection("Too large, and not repaired", undo.path("oversized_mailboxes"), "address", "error")
                 + formatSection(
-                        "Repaired only from a later point", undo.path("shortened_mailboxes"), "address", "error");
+                        "Repaired only from a later point", undo.path("shortened_mailboxes"), "address", "error")
+                + (undo.hasNonNull("omission") ? "\nLeft out: " + formatValue(undo.path("omission")) + "\n" : "");
     }
 
     static void showProgress(ProgressBar progress, JsonNode undo) {

@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +24,7 @@ import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.ApiException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
+import org.mailrewind.cli.migration.MailboxInventory.Item;
 import org.mailrewind.cli.migration.MessageMatcher.Matches;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.cli.output.Text;
@@ -42,6 +45,8 @@ public final class Importer {
 
     /** Longer flags go into the body: percent-encoding can triple them, and a request line has at most 64 KiB. */
     private static final int MAX_QUERY_FLAGS_BYTES = 16 << 10;
+
+    private static final int MAX_CONFIRMED_UID_COUNT = 256;
 
     /** What happens to the UIDs of an export. Those of another server are always kept where possible. */
     public enum ExportedUids {
@@ -101,6 +106,9 @@ public final class Importer {
                 .map(folder -> folder.path("name").asText())
                 .collect(Collectors.toSet());
         Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
+        if (operationId != null) {
+            confirmMatches(matches.existing().values());
+        }
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
         UidValidityClock clock = new UidValidityClock(mailbox);
         int folderCount = 0;
@@ -171,6 +179,23 @@ public final class Importer {
         return renamedFolders.contains(folder.name()) || folder.uidNext() > FolderNames.MAX_IMPORTED_UID
                 ? 0
                 : folder.uidValidity();
+    }
+
+    /** An earlier import may have stored {@code items}, and its cancellation would otherwise remove them. */
+    private void confirmMatches(Collection<Item> items) throws IOException, InterruptedException {
+        Map<String, List<String>> uidsByFolder = items.stream()
+                .sorted(Comparator.comparingLong(Item::uid))
+                .collect(Collectors.groupingBy(
+                        Item::folder, Collectors.mapping(item -> Long.toString(item.uid()), Collectors.toList())));
+        for (Map.Entry<String, List<String>> entry : uidsByFolder.entrySet()) {
+            List<String> uids = entry.getValue();
+            for (int start = 0; start < uids.size(); start += MAX_CONFIRMED_UID_COUNT) {
+                List<String> batch = uids.subList(start, Math.min(uids.size(), start + MAX_CONFIRMED_UID_COUNT));
+                client.post(
+                        getResource("matches").with("folder", entry.getKey()).with("uids", String.join(",", batch)),
+                        Json.createObject());
+            }
+        }
     }
 
     private void importSubscription(String name) throws IOException, InterruptedException {
@@ -262,11 +287,11 @@ public final class Importer {
     private Outcome importMessage(SourceFolder folder, SourceFolder.Message message, long uid, Matches matches)
             throws IOException, InterruptedException {
         progress.updateCount("importing", importedCount + existingCount + failures.size(), totalCount);
-        String existingFolder = matches.existing().get(message);
-        if (existingFolder != null) {
+        Item existing = matches.existing().get(message);
+        if (existing != null) {
             existingCount++;
             warnOfLosses(message);
-            return existingFolder.equals(folder.name()) ? Outcome.EXISTING : Outcome.MOVED;
+            return existing.folder().equals(folder.name()) ? Outcome.EXISTING : Outcome.MOVED;
         }
         Outcome outcome = uploadMessage(folder, message, uid);
         Deque<SourceFolder.Message> copies = matches.pairedCopies().get(message);

@@ -48,12 +48,12 @@ final class MessageMatcher {
     /**
      * The outcome of pairing.
      *
-     * @param existing the folder that holds each paired source message
+     * @param existing the stored message of each paired source message
      * @param pairedCopies for an unpaired message, the paired ones of its folder with the same bytes, of which any may
      *     be the one that is really missing. Identical messages share one queue.
      * @param superseded the outdated files whose email another file or a stored message represents
      */
-    record Matches(Map<Message, String> existing, Map<Message, Deque<Message>> pairedCopies, Set<Message> superseded) {}
+    record Matches(Map<Message, Item> existing, Map<Message, Deque<Message>> pairedCopies, Set<Message> superseded) {}
 
     private MessageMatcher() {}
 
@@ -75,7 +75,7 @@ final class MessageMatcher {
                 .filter(source -> !source.message().origin().isOutdated())
                 .sorted(Comparator.comparing(Source::releasedVariant))
                 .toList();
-        Map<Message, String> existing = new HashMap<>();
+        Map<Message, Item> existing = new HashMap<>();
         pairMessages(current.stream().filter(source -> source.item().isMarked()).toList(), markedDigests, existing);
         pairMessages(current, storedDigests, existing);
         List<Source> exact =
@@ -160,7 +160,7 @@ final class MessageMatcher {
 
     /** Adds its pairs to {@code existing}, and removes their items from {@code storedDigests}. */
     private static void pairMessages(
-            List<Source> sources, Map<Item, String> storedDigests, Map<Message, String> existing) {
+            List<Source> sources, Map<Item, String> storedDigests, Map<Message, Item> existing) {
         for (Function<Item, Object> criterion : CRITERIA) {
             Map<Key, Deque<Item>> unpaired = new HashMap<>();
             storedDigests.forEach((item, digest) -> unpaired.computeIfAbsent(
@@ -171,7 +171,7 @@ final class MessageMatcher {
                 if (items != null && !items.isEmpty() && !existing.containsKey(source.message())) {
                     Item item = items.remove();
                     storedDigests.remove(item);
-                    existing.put(source.message(), item.folder());
+                    existing.put(source.message(), item);
                 }
             }
         }

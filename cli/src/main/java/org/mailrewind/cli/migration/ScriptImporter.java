@@ -106,6 +106,9 @@ public final class ScriptImporter {
             importedFiles.add(file);
         } else if (!scripts.getScript(name).path("source").asText().equals(source)) {
             throw new IOException("the mailbox has a different script named " + name);
+        } else {
+            // The import that stored it may still be cancelled.
+            scripts.putScript(name, source, false);
         }
     }
 
@@ -113,11 +116,15 @@ public final class ScriptImporter {
     private void updateActiveScript(@Nullable Path activeFile) throws IOException, InterruptedException {
         JsonNode listing = scripts.listScripts();
         String currentName = MailboxScripts.findActiveName(listing).orElse("");
-        if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
-            return;
-        }
         boolean isUsable = activeFile != null && !errors.containsKey(activeFile);
         boolean hasLocalChoice = listing.path("has_local_choice").asBoolean();
+        if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
+            if (isUsable && !hasLocalChoice) {
+                // The import that activated it may still be cancelled.
+                scripts.activateScript(currentName, true);
+            }
+            return;
+        }
         // An active script that the source lacks may come from the import of another account.
         if (!hasLocalChoice && (currentName.isEmpty() ? isUsable : names.containsValue(currentName))) {
             scripts.activateScript(activeFile != null && isUsable ? getName(activeFile) : "", true);

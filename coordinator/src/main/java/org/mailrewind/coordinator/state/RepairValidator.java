@@ -13,6 +13,7 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.EventOrder.Event;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 
 /** Refuses a rewind point or a repair that names something unknown, or that reaches back before the rewind point. */
 final class RepairValidator {

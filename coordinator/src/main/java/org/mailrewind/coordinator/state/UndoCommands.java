@@ -326,6 +326,9 @@ final class UndoCommands {
         } else {
             if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
                 undo.setPaused(false).setError(result.getOmission());
+                if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)) {
+                    undo.setOmission(result.getOmission());
+                }
                 if (!undo.getExtent().getKeepsOpen()) {
                     undo.setFinishedMs(origin.getTimeMs()).clearPreview();
                 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
 
@@ -134,6 +135,21 @@ class StagedCommitsTest extends CommandsFixture {
         assertThat(createDirective().getStageStartsList())
                 .extracting(start -> start.getStage().getPercent() + "% in epoch " + start.getRecoveryEpoch())
                 .containsExactly("1% in epoch 0", "10% in epoch 1");
+    }
+
+    @Test
+    void omissionOutlastsAVerification() {
+        endAllSteps();
+        submit(createChange(UNDO_ACTION_COMMIT));
+        submit(Command.newBuilder()
+                .setStepEnded(StepResult.newBuilder()
+                        .setSequence(getUndo().getSequence())
+                        .setOmission("later mail")));
+
+        submit(createChange(UndoAction.UNDO_ACTION_VERIFY));
+        endAllSteps();
+
+        assertThat(getUndo().getOmission()).isEqualTo("later mail");
     }
 
     private void allowUnavailableShards() {

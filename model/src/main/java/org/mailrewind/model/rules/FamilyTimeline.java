@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
@@ -54,6 +55,13 @@ public final class FamilyTimeline {
             revokedIds = new HashSet<>(2);
         }
         revokedIds.add(id);
+    }
+
+    /** Rule 13: a later import that is in force has found the {@code live} message, so its email is no longer revoked. */
+    public void confirmImport(Message live, RuleContext context) {
+        if (revokedIds != null && revokedIds.remove(live.emailId())) {
+            family.putMessage(context.hasFolder(live.folder()) ? live : live.withFolder(FolderNames.INBOX));
+        }
     }
 
     public boolean isRevoked(EmailId id) {

@@ -64,7 +64,8 @@ public final class LiveVerbs implements RuleContext {
         RecordingState state = new RecordingState(live, record);
         Verb verb = record.getVerb();
         if (verb.getDeliver().hasUnsentMail()) {
-            record.setVerb(new LiveVerbs(state, record.getPosition(), verb).applyFallback(verb.getDeliver(), live));
+            record.setVerb(new LiveVerbs(state, record.getPosition(), verb, live.getRulesVersion())
+                    .applyFallback(verb.getDeliver(), live));
         } else if (verb.hasDeliver()) {
             long repeatOf = verb.getDeliver().getRepeatOf();
             boolean createsMessages = repeatOf == 0 || !state.hasMessage(new EmailId(repeatOf));

@@ -1,12 +1,14 @@
 package org.mailrewind.replay.family;
 
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Guard;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -126,6 +128,11 @@ final class FamilyReplay {
             revokeImport(new EmailId(record.getPosition()), context);
         }
         context.messageCount -= getMessageCount();
+        if (cancellingUndo == 0 && HistoryRecords.isImportConfirmation(record)) {
+            verb.operands()
+                    .forEach(operand ->
+                            timeline.confirmImport(Objects.requireNonNull(live.findMessage(operand.id())), rules));
+        }
         timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);
         live = after;
         context.messageCount += getMessageCount();

@@ -26,7 +26,9 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.RepeatHeader;
+import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
@@ -235,8 +237,28 @@ public final class EmailCommands {
                 && !isPreviouslyImported(request.getImportOptions())) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
+        } else if (imported != null
+                && log.operationId() != 0
+                && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            confirmImport(imported.emailId());
         }
         return MailboxResponse.newBuilder().setPlaced(placed).build();
+    }
+
+    /** Rule 13: logs that this import relies on an email that an earlier one has stored. */
+    private void confirmImport(EmailId emailId) {
+        if (!mailbox.isImportCancellable(emailId)) {
+            return;
+        }
+        StoredEmail.Usage usage = mailbox.getEmails().get(emailId).usage();
+        StoredMessage message = mailbox.findMessage(
+                usage.messageCount() == 1 ? new MessageId(usage.messageIdXor()) : MessageId.of(emailId.value(), 0));
+        if (message != null) {
+            log.apply(
+                    Verb.newBuilder().setSetFlags(SetFlags.newBuilder().setOperation(FlagOperation.FLAG_OPERATION_ADD)),
+                    List.of(new Selected(
+                            message, null, mailbox.toMessage(message).folder())));
+        }
     }
 
     /** An earlier release's fingerprint does not cover all bytes, so it may belong to another email. */

@@ -81,6 +81,11 @@ final class MessageCommands {
         List<Selected> named = new ArrayList<>();
         UidSet.Builder modified = new UidSet.Builder();
         for (Selected selected : page.messages()) {
+            if (log.operationId() != 0
+                    && !mailbox.isImportCancellable(selected.message().emailId())) {
+                // An import confirms only the messages that the cancellation of another one could remove.
+                continue;
+            }
             // A cutover has changed the message behind a retired UID, whose MODSEQ belongs to another folder.
             if (request.hasUnchangedSince()
                     && Long.compareUnsigned(getModseq(selected), request.getUnchangedSince()) > 0) {

@@ -11,6 +11,7 @@ import org.mailrewind.model.Address;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
@@ -127,6 +128,9 @@ final class RemovalHistory {
                             verb.getMessages(index).getMessageId(),
                             MessageId.of(record.getPosition(), index).value());
                 }
+            }
+            if (HistoryRecords.isImportConfirmation(record)) {
+                verb.getMessagesList().forEach(named -> cancelledImportIds.remove(named.getEmailId()));
             }
             visitRestore(record);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,10 +143,31 @@ class FamilyLinksTest extends UndoFixture {
         assertThat(listMessages()).isEmpty();
     }
 
-    private void importEmail(long operationId) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emailStaysWhileAnImportThatFoundItIsInForce(boolean matchesFingerprint) {
+        MailboxRequest.Builder shared = upload("Archive", "shared");
+        shared.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        importEmail(1);
+        call(shared.setOperationId(1));
+        startImport(2);
+        call((matchesFingerprint ? shared : Requests.addFlags(selectAll("Archive"))).setOperationId(2));
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+        assertThat(listMessages()).containsExactly("Archive: shared");
+
+        runUndo(Repair.newBuilder().addCancelledOperations(2));
+        assertThat(listMessages()).isEmpty();
+    }
+
+    private void startImport(long operationId) {
         call(ControlRequest.newBuilder()
                 .setStartImport(
                         ImportRequest.newBuilder().setOperationId(operationId).setAddress(ADDRESS)));
+    }
+
+    private void importEmail(long operationId) {
+        startImport(operationId);
         call(upload("INBOX", "private", MESSAGE_ID).clearClientAddress().setOperationId(operationId));
     }
 
