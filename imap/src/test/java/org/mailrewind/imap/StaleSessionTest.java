@@ -250,6 +250,19 @@ class StaleSessionTest {
     }
 
     @Test
+    void sessionEndsOnceAnotherFolderHasTheSelectedName() throws IOException {
+        other.run("CREATE Work");
+        client.run("SELECT Work");
+        other.run("DELETE Work");
+        client.run("NOOP");
+        other.run("CREATE Work");
+
+        client.sendLine("a NOOP");
+
+        assertThat(client.readLine()).startsWith("* BYE The selected folder has been replaced");
+    }
+
+    @Test
     void followUpTakesOverTheFlagsOfTheOneThatItReplaces() throws IOException {
         runAndListMessages("CUTOVER; SELECT INBOX; UID COPY 1:3 Drafts; SEARCH RETURN (SAVE) HEADER"
                 + " X-Mailrewind-Follow-Up yes; STORE $ +FLAGS (\\Seen \\Flagged); UID STORE 2 +FLAGS \\Deleted");

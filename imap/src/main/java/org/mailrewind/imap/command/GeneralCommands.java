@@ -23,6 +23,7 @@ final class GeneralCommands {
         return session -> {
             if (session.findSelectedFolder() != null) {
                 session.getMailbox().poll();
+                session.getSelectedFolder().checkNotReplaced();
             }
             return "Done";
         };

@@ -75,6 +75,9 @@ public final class IdleWatcher {
         SelectedFolder folder = session.findSelectedFolder();
         try {
             session.getMailbox().poll();
+            if (folder != null) {
+                folder.checkNotReplaced();
+            }
         } catch (RefusedException | UnavailableException e) {
             if (e instanceof RefusedException refusal
                     && refusal.getCode() == FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX) {

@@ -1,5 +1,6 @@
 package org.mailrewind.imap.session;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -228,13 +229,14 @@ public final class MailboxAccess {
 
     /** Returns the status of the folder {@code name}, or throws NO. */
     public FolderStatus getFolderStatus(String name) {
+        return findFolderStatus(name).orElseThrow(() -> ImapException.no("[NONEXISTENT] No such folder"));
+    }
+
+    Optional<FolderStatus> findFolderStatus(String name) {
         FolderList list = read(MailboxRequest.newBuilder()
                         .setListFolders(ListFolders.newBuilder().setName(name)))
                 .getFolderList();
-        if (name.isEmpty() || list.getFoldersCount() == 0) {
-            throw ImapException.no("[NONEXISTENT] No such folder");
-        }
-        return list.getFolders(0);
+        return name.isEmpty() ? Optional.empty() : list.getFoldersList().stream().findFirst();
     }
 
     /** Returns a non-empty prefix of the requested bytes. */

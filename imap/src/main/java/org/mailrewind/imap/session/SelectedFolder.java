@@ -56,6 +56,7 @@ public final class SelectedFolder {
     private final FolderView view;
     private final PendingChanges pending;
     private final boolean readOnly;
+    private final String selectedName;
     private final Set<String> keywords = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     /** The UIDs on which this session stored \Deleted. EXPUNGE names them, since a cutover may have retired them. */
     private final UidBitmap uidsMarkedDeleted = new UidBitmap();
@@ -75,6 +76,7 @@ public final class SelectedFolder {
         this.view = new FolderView(folder);
         this.pending = new PendingChanges(view, folder.getStatus());
         this.readOnly = readOnly;
+        this.selectedName = folder.getStatus().getName();
         this.reportedModseq = folder.getStatus().getHighestModseq();
         keywords.addAll(folder.getKeywordsList());
     }
@@ -105,6 +107,16 @@ public final class SelectedFolder {
     public void checkWritable() {
         if (readOnly) {
             throw ImapException.no("[READ-ONLY] The folder was opened with EXAMINE; use SELECT to change it");
+        }
+    }
+
+    /**
+     * Throws BYE if the folder is deleted and another has the name under which it was selected, as after the undo of a
+     * rename. Nothing else would make the client select that one.
+     */
+    public void checkNotReplaced() {
+        if (pending.isFolderDeleted() && session.getMailbox().findFolderStatus(selectedName).isPresent()) {
+            throw ImapException.bye("The selected folder has been replaced; connect again");
         }
     }
 
