@@ -117,6 +117,22 @@ class AffectedFamiliesTest extends ReplayScenario {
     }
 
     @Test
+    void laterUndoKeepsTheImportThatRulesVersion4Kept() {
+        MessageId original = mailbox.deliver("INBOX");
+        deleteMessage(original);
+        HistoryRecord append = mailbox.importAgain(new EmailId(original.getPosition()), "INBOX");
+        MessageId imported = MessageId.of(append.getPosition(), 0);
+        mailbox.log(TestVerbs.fetchBody(), imported);
+        mailbox.log(moveTo("Archive"), imported);
+        HistoryRecord keyword = mailbox.log(addFlags("$Label"), imported);
+        mailbox.runEarlierUndo(RulesVersion.V4, mailbox.createCancelRepair(start, append), false);
+
+        mailbox.runUndo(mailbox.createCancelRepair(start, keyword));
+
+        assertMessages("Archive");
+    }
+
+    @Test
     void verificationFindsAChangeThatACutoverOmitted() {
         mailbox.deliver("Junk");
         mailbox.runEarlierUndo(RulesVersion.V3, mailbox.createFilterRepair(start, "Work"), false);

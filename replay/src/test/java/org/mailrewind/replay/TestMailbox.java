@@ -60,6 +60,8 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     /** The emails that have the bytes of an earlier one. */
     private final Map<EmailId, EmailId> originalsByEmail = new HashMap<>();
 
+    private boolean isImporting;
+
     private final NavigableMap<Long, byte[]> serializedHistory = new TreeMap<>();
     private final Set<MessageId> shownBodies = new HashSet<>();
 
@@ -87,7 +89,7 @@ final class TestMailbox implements ReplaySource, RepairFilter {
                 .setPosition(++position)
                 .setTimeMs(timeMs)
                 .setVerb(verb);
-        if (verb.hasPurge() || verb.hasDeleteMailbox()) {
+        if (verb.hasPurge() || verb.hasDeleteMailbox() || (verb.hasAppend() && isImporting)) {
             builder.setOperationId(position);
         } else {
             builder.setClientAddress(client);
@@ -129,6 +131,14 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     MessageId appendAgain(EmailId original, String folder) {
         originalsByEmail.put(new EmailId(position + 1), findOriginal(original));
         return MessageId.of(log(TestVerbs.append(folder)).getPosition(), 0);
+    }
+
+    /** Logs {@link #appendAgain} as the verb of an import operation. */
+    HistoryRecord importAgain(EmailId original, String folder) {
+        isImporting = true;
+        appendAgain(original, folder);
+        isImporting = false;
+        return history.getLast();
     }
 
     NamedMessage nameMessage(MessageId id) {

@@ -1,9 +1,9 @@
 package org.mailrewind.imap.session;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -236,7 +236,9 @@ public final class MailboxAccess {
         FolderList list = read(MailboxRequest.newBuilder()
                         .setListFolders(ListFolders.newBuilder().setName(name)))
                 .getFolderList();
-        return name.isEmpty() ? Optional.empty() : list.getFoldersList().stream().findFirst();
+        return name.isEmpty()
+                ? Optional.empty()
+                : list.getFoldersList().stream().findFirst();
     }
 
     /** Returns a non-empty prefix of the requested bytes. */

@@ -115,7 +115,8 @@ public final class SelectedFolder {
      * rename. Nothing else would make the client select that one.
      */
     public void checkNotReplaced() {
-        if (pending.isFolderDeleted() && session.getMailbox().findFolderStatus(selectedName).isPresent()) {
+        if (pending.isFolderDeleted()
+                && session.getMailbox().findFolderStatus(selectedName).isPresent()) {
             throw ImapException.bye("The selected folder has been replaced; connect again");
         }
     }

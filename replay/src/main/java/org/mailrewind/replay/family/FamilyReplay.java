@@ -11,6 +11,7 @@ import org.mailrewind.model.Guard;
 import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;
@@ -125,7 +126,7 @@ final class FamilyReplay {
             delivered = null;
         }
         if (cancellingUndo != 0 && part.createsEmail && record.getOperationId() != 0) {
-            revokeImport(new EmailId(record.getPosition()), context);
+            revokeImport(new EmailId(record.getPosition()), cancellingUndo, context);
         }
         context.messageCount -= getMessageCount();
         if (cancellingUndo == 0 && HistoryRecords.isImportConfirmation(record)) {
@@ -140,8 +141,13 @@ final class FamilyReplay {
     }
 
     /** Rule 13. The owner may rely on the import of bytes that the live mailbox already had. */
-    private void revokeImport(EmailId id, ReplayContext context) {
-        if (live.listMessages().stream()
+    private void revokeImport(EmailId id, long cancellingUndo, ReplayContext context) {
+        if (context.planner.getSpans().hasCutoverBefore(cancellingUndo, RulesVersion.V5)) {
+            // Earlier versions also exempt an import into a family without a live message.
+            if (id.value() == firstEmailId || timeline.isRevoked(new EmailId(firstEmailId))) {
+                timeline.revokeEmail(id);
+            }
+        } else if (live.listMessages().stream()
                 .map(Message::emailId)
                 .noneMatch(other ->
                         !timeline.isRevoked(other) && context.getContentId(other) == context.getContentId(id))) {

@@ -50,6 +50,19 @@ public final class ActiveRepairs {
         return 0;
     }
 
+    /** Returns the position of the first Cutover whose repair cancels the verb, or zero. */
+    public long findCancellingCutover(RecordOutline outline) {
+        long first = 0;
+        for (BoundedRepair bounded : inForce) {
+            if (outline.getPosition() < bounded.cutoverPosition()
+                    && (first == 0 || bounded.cutoverPosition() < first)
+                    && bounded.repair().cancelsVerb(outline)) {
+                first = bounded.cutoverPosition();
+            }
+        }
+        return first;
+    }
+
     /** Returns the highest undo below {@code endUndo} whose filter covers the delivery at {@code position}, or zero. */
     long findFilteringUndo(long position, long endUndo) {
         for (int index = 0; index < inForce.size(); index++) {

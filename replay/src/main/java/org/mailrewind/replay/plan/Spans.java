@@ -86,6 +86,12 @@ public final class Spans {
         return false;
     }
 
+    /** Returns whether {@code undo} cut the mailbox over under a version before {@code rules}. */
+    public boolean hasCutoverBefore(long undo, RulesVersion rules) {
+        return spans.stream()
+                .anyMatch(span -> span.undo() == undo && !span.rules().isAtLeast(rules));
+    }
+
     public boolean hasSpanOfEarlierRelease() {
         return spans.stream().anyMatch(Span::isOfEarlierRelease);
     }

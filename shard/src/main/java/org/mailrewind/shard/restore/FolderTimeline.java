@@ -34,12 +34,15 @@ final class FolderTimeline {
         }
     }
 
+    /** A folder whose live name differs until the Cutover at {@code endPosition}. */
+    private record Alias(FolderName folder, long endPosition) {}
+
     private final MemoryMeter memory;
     private final Map<String, FolderName> existingByValue = new HashMap<>();
     private final NavigableMap<String, List<FolderName>> deletedByValue = new TreeMap<>();
 
     /** The folders that have another name live, until a cutover takes their rename back. */
-    private final Map<String, FolderName> renamedByLiveName = new HashMap<>();
+    private final Map<String, Alias> renamedByLiveName = new HashMap<>();
 
     private final Set<String> recreatedNames = new HashSet<>();
 
@@ -49,9 +52,9 @@ final class FolderTimeline {
 
     /** Returns the folder that has {@code liveName} at the present record. */
     FolderName getFolder(String liveName) {
-        FolderName renamed = renamedByLiveName.get(liveName);
+        Alias renamed = renamedByLiveName.get(liveName);
         return renamed != null
-                ? renamed
+                ? renamed.folder()
                 : existingByValue.computeIfAbsent(liveName, name -> {
                     memory.accept(ENTRY_SIZE_BYTES + (long) Character.BYTES * name.length());
                     return new FolderName(name);
@@ -83,18 +86,32 @@ final class FolderTimeline {
         }
     }
 
-    void followCancelledEvent(LayoutEvent event) {
+    /** Follows an event that the Cutover at {@code cutoverPosition} takes back. */
+    void followCancelledEvent(LayoutEvent event, long cutoverPosition) {
         String name = event.getName();
         switch (event.getKind()) {
-            case LAYOUT_EVENT_KIND_FOLDER_CREATED -> getFolder(name).isCreationCancelled = true;
-            case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> renamedByLiveName.remove(name);
+            case LAYOUT_EVENT_KIND_FOLDER_CREATED -> {
+                // A folder that is followed already has outlasted a cancelled deletion or rename.
+                if (!existingByValue.containsKey(name)) {
+                    getFolder(name).isCreationCancelled = true;
+                }
+            }
+            case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> {
+                getFolder(name);
+                renamedByLiveName.remove(name);
+            }
             case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> {
                 FolderName folder = getFolder(name);
                 renamedByLiveName.remove(name);
-                renamedByLiveName.put(event.getNewName(), folder);
+                renamedByLiveName.put(event.getNewName(), new Alias(folder, cutoverPosition));
             }
             default -> {}
         }
+    }
+
+    /** Ends the aliases of the Cutover at {@code position}, which logs no event for a name on both timelines. */
+    void removeAliases(long position) {
+        renamedByLiveName.values().removeIf(alias -> alias.endPosition() <= position);
     }
 
     /** A cutover logs a rename that it takes back as a removal and a creation. */
@@ -129,10 +146,12 @@ final class FolderTimeline {
 
     private void followRename(String source, String destination) {
         recreatedNames.add(destination);
-        FolderName renamed = renamedByLiveName.remove(source);
+        Alias renamed = renamedByLiveName.remove(source);
         if (renamed != null) {
             // Without the cancelled rename, this one finds no source.
-            renamedByLiveName.put(destination, renamed);
+            if (!destination.equals(renamed.folder().value)) {
+                renamedByLiveName.put(destination, renamed);
+            }
             return;
         }
         FolderName folder = existingByValue.remove(source);

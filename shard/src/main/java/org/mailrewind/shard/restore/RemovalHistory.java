@@ -2,6 +2,8 @@ package org.mailrewind.shard.restore;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImages;
+import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
@@ -57,6 +60,9 @@ final class RemovalHistory {
     /** One message of a Restore that is in force. */
     record Restoration(EmailId emailId, long position, long operationId, FolderName folder) {}
 
+    /** The folder of a message without the cancelled Move that the Cutover at {@code endPosition} takes back. */
+    private record MoveSource(FolderName folder, long endPosition) {}
+
     /** Oldest first. */
     final List<RemovedMessage> messages = new ArrayList<>();
 
@@ -72,6 +78,8 @@ final class RemovalHistory {
     private final RecordOutline outline = new RecordOutline();
     private final LongSet cancelledImportIds = new LongOpenHashSet(0);
     private final Long2LongMap arrivalsByMessage = new Long2LongOpenHashMap(0);
+
+    private final Long2ObjectMap<MoveSource> sourcesByMessage = new Long2ObjectOpenHashMap<>(0);
 
     /** The last Cutover in force that restored each message. */
     private final Long2LongMap cutoverPositionsByMessage = new Long2LongOpenHashMap(0);
@@ -105,23 +113,30 @@ final class RemovalHistory {
 
     private void visitRecord(HistoryRecord record) {
         Verb verb = record.getVerb();
+        long cutoverPosition = findCancellingCutover(record);
         if (verb.hasCutover()) {
             if (!repairs.isReverted(verb.getCutover().getUndo())) {
                 mailbox.getHistory().visitChanges(record, change -> visitChange(change, record.getPosition()));
             }
             mailbox.getHistory().visitLayoutEvents(record, folders::followCutoverEvent);
-        } else if (isCancelled(record)) {
+            folders.removeAliases(record.getPosition());
+        } else if (cutoverPosition != 0) {
             if (verb.hasAppend() && record.getOperationId() != 0 && window.isRelevant(record.getPosition())) {
                 memory.accept(ID_ENTRY_SIZE_BYTES);
                 cancelledImportIds.add(record.getPosition());
             }
-            mailbox.getHistory().visitLayoutEvents(record, folders::followCancelledEvent);
+            if (verb.hasMove()) {
+                visitCancelledMove(record, cutoverPosition);
+            }
+            mailbox.getHistory()
+                    .visitLayoutEvents(record, event -> folders.followCancelledEvent(event, cutoverPosition));
         } else {
             if (Verbs.isRemoval(verb) && record.getTimeMs() >= sinceMs) {
                 visitRemoval(record);
             }
             mailbox.getHistory().visitLayoutEvents(record, folders::followEvent);
             for (int index = 0; verb.hasMove() && index < verb.getMessagesCount(); index++) {
+                sourcesByMessage.remove(verb.getMessages(index).getMessageId());
                 if (window.contains(verb.getMessages(index).getEmailId())) {
                     putEntry(
                             arrivalsByMessage,
@@ -136,12 +151,30 @@ final class RemovalHistory {
         }
     }
 
-    private boolean isCancelled(HistoryRecord record) {
+    private void visitCancelledMove(HistoryRecord record, long cutoverPosition) {
+        for (NamedMessage named : record.getVerb().getMessagesList()) {
+            if (window.isRelevant(named.getEmailId())) {
+                FolderName folder = findFolder(named.getMessageId(), named.getObservedFolder(), record.getPosition());
+                if (sourcesByMessage.put(named.getMessageId(), new MoveSource(folder, cutoverPosition)) == null) {
+                    memory.accept(ID_ENTRY_SIZE_BYTES);
+                }
+            }
+        }
+    }
+
+    /** Returns the folder, without cancelled verbs, of a message that is live in {@code liveName} at {@code position}. */
+    private FolderName findFolder(long messageId, String liveName, long position) {
+        MoveSource source = sourcesByMessage.get(messageId);
+        return source != null && position < source.endPosition() ? source.folder() : folders.getFolder(liveName);
+    }
+
+    /** Returns the position of the first Cutover in force that cancels {@code record}, or zero. */
+    private long findCancellingCutover(HistoryRecord record) {
         if (appliedRepairs.isEmpty() || !Verbs.isCancellable(record.getVerb())) {
-            return false;
+            return 0;
         }
         byte[] bytes = record.toByteArray();
-        return repairs.findCancellingUndo(outline.read(bytes, 0, bytes.length)) != 0;
+        return repairs.findCancellingCutover(outline.read(bytes, 0, bytes.length));
     }
 
     private void visitChange(ChangeRecord change, long position) {
@@ -189,7 +222,7 @@ final class RemovalHistory {
                 messages.add(new RemovedMessage(
                         images.getMessageId(),
                         new EmailId(images.getEmailId()),
-                        folders.getFolder(images.getBefore().getFolder()),
+                        findFolder(images.getMessageId(), images.getBefore().getFolder(), record.getPosition()),
                         flags,
                         removal,
                         arrivalsByMessage.getOrDefault(images.getMessageId(), images.getMessageId()),

@@ -8,13 +8,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.body.PackedBody;
 
 class DamagedDiscardTest extends ShardFixture {
     @ParameterizedTest
     @CsvSource({"none, false, 1", "header, false, 0", "body, false, 0", "none, true, 1", "body, true, 0"})
     void repairDiscardsOnlyOnVerifiedBytes(String damagedPart, boolean isUserFilter, int expectedChangeCount) {
-        Command.Builder delivery = TestShard.prepare(Requests.deliver("contract"), "INBOX");
+        deliver(TestShard.prepare(Requests.deliver("contract"), "INBOX"), damagedPart);
+
+        assertThat(countChanges(1, isUserFilter)).isEqualTo(expectedChangeCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, 1", "body, 0"})
+    void emailThatAnUndoRestoredIsVerifiedToo(String damagedPart, int expectedChangeCount) {
+        deliver(TestShard.prepare(Requests.deliver("contract")), damagedPart);
+        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder().setUndo(1);
+        repair.getRepairBuilder().setFilterSource("keep;");
+        ManualCommit first = new ManualCommit(shard, repair, 10);
+        shard.execute(transaction -> UndoRows.writeCommitted(transaction, repair.build()));
+        while (!first.isFinished()) {
+            first.applyPart(first.buildPart());
+        }
+
+        assertThat(countChanges(2, false)).isEqualTo(expectedChangeCount);
+    }
+
+    private void deliver(Command.Builder delivery, String damagedPart) {
         byte[] bytes = Requests.createEmail("contract").getData().toByteArray();
         int headerSizeBytes =
                 Requests.createEmail("contract").getData().toStringUtf8().indexOf("About");
@@ -32,16 +53,18 @@ class DamagedDiscardTest extends ShardFixture {
                 .getContentBuilder()
                 .setData(ByteString.copyFrom(bytes, 0, headerSizeBytes));
         shard.apply(delivery);
+    }
+
+    private int countChanges(long undo, boolean isUserFilter) {
         String script = "require \"body\"; if not body :raw :contains \"absent\" { discard; }";
-        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder().setUndo(1);
+        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder().setUndo(undo);
         if (isUserFilter) {
             repair.getRepairBuilder().setUserFilterSource(script);
         } else {
             repair.getRepairBuilder().setFilterSource(script);
         }
 
-        assertThat(shard.listMessages("INBOX")).hasSize(1);
-        assertThat(new ManualCommit(shard, repair, 10).computeDiff().getChangesCount())
-                .isEqualTo(expectedChangeCount);
+        assertThat(shard.listMessages("INBOX")).isNotEmpty();
+        return new ManualCommit(shard, repair, 10).computeDiff().getChangesCount();
     }
 }

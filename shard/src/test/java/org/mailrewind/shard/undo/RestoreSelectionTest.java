@@ -80,6 +80,42 @@ class RestoreSelectionTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("Projects: after", "Projects: before");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelledRenameEndsAtItsCutover(boolean isRenamedBack) {
+        createFolder("Projects");
+        call(Requests.renameFolder("Projects", "Work").setClientAddress(CLIENT));
+        call(isRenamedBack ? Requests.renameFolder("Work", "Projects") : Requests.append("Work", "contract"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        if (isRenamedBack) {
+            call(Requests.append("Projects", "contract"));
+            call(Requests.renameFolder("Projects", "Work"));
+        }
+        emptyFolder("Work");
+
+        restoreFolder("Work");
+
+        assertThat(listMessages()).containsExactly("Work: contract");
+    }
+
+    @Test
+    void cancelledMoveIsNotFollowed() {
+        call(Requests.deliver("contract"));
+        createFolder("Hacked");
+        call(Requests.move(selectAll("INBOX"), "Hacked").setClientAddress(CLIENT));
+        call(Requests.fetch(getFolderId("Hacked"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        MailboxRequest.Builder read = Requests.addFlags(selectAll("Hacked"), "\\Seen");
+        read.getStoreFlagsBuilder().setBodyFetched(true);
+        call(read);
+        emptyFolder("Hacked");
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        assertThat(listMessages()).isEmpty();
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("INBOX: contract");
+    }
+
     @Test
     void folderWhoseCreationIsCancelledStaysDeleted() {
         call(Requests.createFolder("Private").setClientAddress(CLIENT));
@@ -91,6 +127,19 @@ class RestoreSelectionTest extends UndoFixture {
         assertThat(this.<List<String>>readMailbox(
                         ADDRESS, mailbox -> List.copyOf(mailbox.getFolders().listAllNames())))
                 .doesNotContain("Private");
+    }
+
+    @Test
+    void folderThatACancelledClientHadReplacedReturns() {
+        createFolder("Own");
+        call(Requests.deleteFolder("Own").setClientAddress(CLIENT));
+        call(Requests.createFolder("Own").setClientAddress(CLIENT));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        call(Requests.deleteFolder("Own"));
+
+        restoreFolder("");
+
+        assertThat(getFolderId("Own")).isPositive();
     }
 
     @Test

@@ -255,6 +255,11 @@ public final class ShardPlan {
         return lastPositionBelowLevel5;
     }
 
+    /** Returns whether an earlier repair may have restored a discarded email. */
+    public boolean hasEarlierRepair() {
+        return repairsByUndo.size() > 1;
+    }
+
     /** Returns whether any repair replaces a user's script. */
     public boolean hasUserFilter() {
         return hasUserFilter;

@@ -285,8 +285,8 @@ public final class UserFilterReplay implements UserFilterPlan {
             DeliveryOutline delivery,
             Verdict siteVerdict,
             Context context) {
-        if (!FilterChain.lacksUserTarget(siteVerdict, result.verdict())
-                || result.verdict().equals(delivery.getVerdict())) {
+        boolean isRecorded = result.verdict().equals(delivery.getVerdict());
+        if (!FilterChain.lacksUserTarget(siteVerdict, result.verdict()) || (isRecorded && !plan.hasEarlierRepair())) {
             return false;
         }
         long rescanUndo = context.rescanUndo();
@@ -294,7 +294,7 @@ public final class UserFilterReplay implements UserFilterPlan {
         if (!DiscardChecks.isIntact(getMailbox(), emailId, rescanUndo != 0 || program.readsBody())) {
             return true;
         }
-        ScanAnswer answer = rescanUndo == 0
+        ScanAnswer answer = rescanUndo == 0 || isRecorded
                 ? null
                 : RescanRows.findAnswer(getMailbox().getShard(), plan.getRescanId(rescanUndo), emailId.value());
         if (answer == null || !plan.isRescored(rescanUndo, answer)) {

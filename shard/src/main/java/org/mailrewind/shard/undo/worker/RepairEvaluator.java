@@ -114,7 +114,10 @@ final class RepairEvaluator implements AutoCloseable {
                 && runProgram(detector, version, delivery, folderExists, DuplicateTracker.EMPTY)
                                 .getTargetsCount()
                         > 0) {
-            return delivery.getSiteVerdict();
+            return checkDiscard(
+                    delivery.getSiteVerdict(),
+                    delivery,
+                    filter.getProgram().script().readsBody());
         }
         Program program = residual != null ? residual : filter.getProgram();
 
@@ -124,9 +127,10 @@ final class RepairEvaluator implements AutoCloseable {
                 checkDiscard(verdict, delivery, filter.getProgram().script().readsBody()), undo, delivery, duplicates);
     }
 
-    /** Returns {@code verdict}, or throws {@link UnfilterableEmailException} if it is a new discard on damaged bytes. */
+    /** Returns {@code verdict}, or throws {@link UnfilterableEmailException} if it may be a new discard on damaged bytes. */
     private Verdict checkDiscard(Verdict verdict, DeliveryOutline delivery, boolean readsBody) {
-        if (verdict.getTargetsCount() == 0 && delivery.getSiteVerdict().getTargetsCount() > 0) {
+        if (verdict.getTargetsCount() == 0
+                && (delivery.getSiteVerdict().getTargetsCount() > 0 || plan.hasEarlierRepair())) {
             searchedBytes += readsBody ? delivery.getSizeBytes() : 0;
             if (!DiscardChecks.isIntact(mailbox, delivery.getEmailId(), readsBody)) {
                 throw new UnfilterableEmailException(NoChangeReason.DAMAGED);
