@@ -47,7 +47,17 @@ def list_content_ids(mailbox: Mailbox) -> set[int]:
 
 
 def list_revoked_family_ids(mailbox: Mailbox) -> set[int]:
-    return {position for position, _ in mailbox.find_revoked_ids()} & mailbox.history[-1].families.keys()
+    return {family_id for family_id, _ in list_revoked_imports(mailbox)}
+
+
+def list_revoked_content_ids(mailbox: Mailbox) -> set[int]:
+    return {content_id for _, content_id in list_revoked_imports(mailbox)}
+
+
+def list_revoked_imports(mailbox: Mailbox) -> list[tuple[int, int]]:
+    """Returns the family id and content id of each import that rule 13 revokes, also into a family that had no live message."""
+    verbs = (mailbox.history[position].verb for position, _ in mailbox.find_revoked_ids())
+    return [(family_id, message.content) for verb in verbs if verb.is_import for family_id, message in verb.created]
 
 
 def get_state(mailbox: Mailbox) -> object:
@@ -226,7 +236,7 @@ def check_listed_mail(driver: RandomDriver) -> None:
     content_ids = list_content_ids(driver.mailbox)
     for _ in range(2):
         driver.commit_repair(driver.draw_repair())
-        require_invariant(content_ids - list_revoked_family_ids(driver.mailbox) <= list_content_ids(driver.mailbox), "listed mail is not lost")
+        require_invariant(content_ids - list_revoked_content_ids(driver.mailbox) <= list_content_ids(driver.mailbox), "listed mail is not lost")
 
 
 def check_shown_bytes(driver: RandomDriver) -> None:
@@ -239,7 +249,7 @@ def check_shown_bytes(driver: RandomDriver) -> None:
             shown = {(item.message_id, item.content) for record in driver.mailbox.history for item in record.verb.named
                      if (record.verb.kind is Kind.FETCH or record.verb.actor == "owner") and item.message_id in before.families[item.family_id].messages}
             driver.commit_repair(driver.draw_repair())
-            require_invariant({content for _, content in shown} - list_revoked_family_ids(driver.mailbox) <= list_content_ids(driver.mailbox)
+            require_invariant({content for _, content in shown} - list_revoked_content_ids(driver.mailbox) <= list_content_ids(driver.mailbox)
                               | list_deleted_content_ids(driver.mailbox), "shown bytes are not lost")
         elif value < 0.5 and (named := driver.draw_selection(ALL_FOLDERS)):
             driver.actor = driver.random.choice(("owner", "X"))
