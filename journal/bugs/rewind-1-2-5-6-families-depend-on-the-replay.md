@@ -8,7 +8,7 @@
 | rewind-5 | A commit after a preview kept a cancelled upload. | A Message-ID's live emails were listed once per cached replay. | Each new `Append` lists them again. |
 | rewind-6 | `undo verify` failed after the cancellation of an upload without a Message-ID. | Only the verification compared it with unaffected mail. | One scan of the email rows finds the live ones with its body size. |
 | edition-live | A forwarded deletion returned an email beside its edited upload. | Live writes followed only equal bytes, and replay only the sources after its start. | Both read the source from the retained `Append` (`FamilyFinder.findSourceId`). |
-| same-second | Deleting one delivery kept another against the repair. | Their `Received` fields were equal. | Two deliveries are never editions. |
+| same-second | Deleting one delivery kept another against the repair. | Their `Received` fields were equal. | Equal first fields do not link two deliveries. |
 
 **Rejected.** Recording the link when the verb applies needs a digest of each candidate on the apply thread, and helps no history of 0.4.0.
 A unique id in `Received` would change every email, and help none that is stored.

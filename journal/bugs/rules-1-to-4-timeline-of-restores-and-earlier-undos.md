@@ -18,5 +18,7 @@ A cutover records nothing about a discarded email without a live message.
 rules-5 is open. A live write finds no equal email without a Message-ID, and follows 16 sources, while replay has neither limit.
 In those cases the live mailbox returns a message that replay leaves in Trash, and `undo verify` lists the mailbox.
 
+rules-6 is open. `EmailWindow` never splits one email's removals, so 524,288 of them exceed a heap of 512 MiB. Order holds only within a window.
+
 **Tests.** `RestoreSelectionTest`: `cancelledRenameEndsAtItsCutover`, `cancelledMoveIsNotFollowed`;
 `AffectedFamiliesTest.laterUndoKeepsTheImportThatRulesVersion4Kept`; `DamagedDiscardTest.emailThatAnUndoRestoredIsVerifiedToo`; `history/rules_*.py`.

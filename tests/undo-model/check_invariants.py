@@ -288,8 +288,10 @@ def check_cancellation(driver: RandomDriver) -> None:
     exact.run_undo(driver.create_repair(cancelled_actor="intruder"))
     original_contents = {message.content for _, _, message in before}
     # An upload with other bytes that the intruder has fetched stays in Junk, like a new email.
+    shown_uploads = {item.content for record in driver.mailbox.history if record.verb.kind is Kind.FETCH
+                     for item in record.verb.named} - original_contents
     require_invariant([(family_id, key, message) for family_id, key, message in list_contents(exact)
-                       if family_id in family_ids and (message.content in original_contents or message.folder != JUNK)] == before,
+                       if family_id in family_ids and (message.content not in shown_uploads or message.folder != JUNK)] == before,
                       "cancellation restores the messages")
     driver.actor = "owner"
     marked_folders = driver.random.sample(ALL_FOLDERS, driver.random.choice((0, 3)))

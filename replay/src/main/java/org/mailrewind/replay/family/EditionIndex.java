@@ -22,10 +22,10 @@ final class EditionIndex {
     private static final class Group {
         final LongList unreadEmailIds = new LongArrayList(1);
 
-        /** The keys are the hash of each Received field, the complement of that of the first, or else {@link #NO_RECEIVED}. */
+        /** The keys are the hash of each later Received field, the complement of that of the first, or else {@link #NO_RECEIVED}. */
         final Long2ObjectMap<LongList> appendedIdsByReceived = new Long2ObjectOpenHashMap<>(0);
 
-        /** Two deliveries are no editions, even if they have equal Received fields from one second. */
+        /** Equal first Received fields do not link two deliveries, since all those of one second have them. */
         final Long2ObjectMap<LongList> deliveredIdsByReceived = new Long2ObjectOpenHashMap<>(0);
 
         boolean hasOnlyEmail(long emailId) {
@@ -41,23 +41,24 @@ final class EditionIndex {
                 Long2ObjectMap<LongList> index =
                         source.isDelivered(new EmailId(unreadId)) ? deliveredIdsByReceived : appendedIdsByReceived;
                 addKey(index, hashes.length == 0 ? NO_RECEIVED : ~hashes[0], unreadId);
-                Arrays.stream(hashes).forEach(hash -> addKey(index, hash, unreadId));
+                Arrays.stream(hashes).skip(1).forEach(hash -> addKey(index, hash, unreadId));
             }
             unreadEmailIds.clear();
             long[] hashes = source.listReceivedHashes(new EmailId(emailId));
-            takeMatches(appendedIdsByReceived, hashes, visitor);
-            if (!deliveredIdsByReceived.isEmpty() && !source.isDelivered(new EmailId(emailId))) {
-                takeMatches(deliveredIdsByReceived, hashes, visitor);
+            takeMatches(appendedIdsByReceived, hashes, 0, visitor);
+            if (!deliveredIdsByReceived.isEmpty()) {
+                takeMatches(deliveredIdsByReceived, hashes, source.isDelivered(new EmailId(emailId)) ? 1 : 0, visitor);
             }
         }
 
+        /** Compares the other emails' first Received field only with {@code hashes} from {@code startIndex}. */
         private static void takeMatches(
-                Long2ObjectMap<LongList> emailIdsByReceived, long[] hashes, LongPredicate visitor) {
+                Long2ObjectMap<LongList> emailIdsByReceived, long[] hashes, int startIndex, LongPredicate visitor) {
             LongStream keys = hashes.length == 0
                     ? Arrays.stream(emailIdsByReceived.keySet().toLongArray())
                     : LongStream.concat(
                             LongStream.of(NO_RECEIVED, hashes[0]),
-                            Arrays.stream(hashes).map(hash -> ~hash));
+                            Arrays.stream(hashes).skip(startIndex).map(hash -> ~hash));
             keys.forEach(key -> {
                 LongList editionIds = emailIdsByReceived.get(key);
                 if (editionIds != null && editionIds.removeIf(visitor) && editionIds.isEmpty()) {

@@ -122,7 +122,8 @@ class ReplayShortcutsTest extends ShardFixture {
     @ParameterizedTest
     @CsvSource({
         "by a, by b, 1",
-        "by a, 'by  a', 0",
+        "by a, 'by  a', 1",
+        "by a, 'by c\r\nReceived: by  a', 0",
         "'by c\r\nReceived: by a', by a, 0",
         "by a, 'by c\r\nReceived: by a', 0",
         "'by a\r\nReceived: by c', 'by b\r\nReceived: by c', 1",
