@@ -1,4 +1,4 @@
-# client-3 and client-4: the socketmap's answer differed from that of RCPT
+# client-3, relay-2 and client-4: the socketmap's answer differed from that of RCPT
 
 **Found by** an independent tester (a model), on 0.4.0 with Postfix and the guide's settings.
 
@@ -11,6 +11,10 @@ Storing a folded key for each account was rejected: existing accounts lack it, a
 
 **Cost.** The key no longer tells which of the two the sender wrote. If only one exists, Postfix accepts mail for the other and then bounces it.
 Other letters that full folding expands, such as ligatures, are not tried.
+
+## relay-2: the same for a domain with a final sigma
+
+The tester of that fix (a model) found that Postfix folds ς to σ too. The socketmap also tries a domain with ς at the end of each word.
 
 ## client-4: Postfix accepted a recipient with a 1,000-byte tag, and bounced the email
 

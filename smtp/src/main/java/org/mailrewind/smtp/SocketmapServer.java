@@ -67,9 +67,14 @@ public final class SocketmapServer implements Protocol {
                 .orElse(NOT_FOUND);
     }
 
-    /** Postfix asks for the case-folded address, in which each ß has become "ss". The key itself comes first. */
+    /** Postfix asks for the case-folded address, in which each ß has become "ss", and each ς has become σ. The key itself comes first. */
     private static List<String> listUnfoldedKeys(String key) {
         List<String> keys = new ArrayList<>(List.of(key));
+        // A lookup tries the sigmas of the local part by itself.
+        String finalSigmaKey = key.replaceAll("(?<=\\p{L})σ(?=[^\\p{L}@][^@]*$|$)", "ς");
+        if (!finalSigmaKey.equals(key)) {
+            keys.add(finalSigmaKey);
+        }
         for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
             String text = keys.get(keyIndex);
             for (int index = text.indexOf("ss", text.lastIndexOf('ß') + 1);

@@ -24,6 +24,14 @@ class SocketmapServerTest {
     }
 
     @Test
+    void caseFoldedKeyIsAlsoTriedWithTheDomainsFinalSigma() {
+        server.answerRequest("recipients info@νίκοσ.example");
+
+        assertThat(client.listRequests(OperationCase.CHECK_RECIPIENT))
+                .anyMatch(request -> request.getAddress().equals("info@νίκος.example"));
+    }
+
+    @Test
     void keyWithManyPairsOfSCausesFewLookups() {
         assertThat(server.answerRequest("recipients " + "s".repeat(200) + "@example.net"))
                 .isEqualTo("NOTFOUND ");

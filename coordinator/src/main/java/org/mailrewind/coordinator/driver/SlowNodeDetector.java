@@ -99,9 +99,13 @@ final class SlowNodeDetector {
             startEpisode(
                     node, report.getSlowness().getCause(), report.getSlowness().getEpisodeCount(), nowMs);
         }
+        boolean hasCause = false;
         for (Signal signal : Signal.values()) {
             String cause = describeOutlier(node, signal, nowMs);
             if (cause != null) {
+                // The first signal explains the later ones: a node without CPU time also syncs slowly.
+                node.cause = hasCause ? node.cause : cause;
+                hasCause = true;
                 onOutlier(node, cause, node.addOutlier(signal, nowMs), nowMs);
             }
         }
@@ -153,7 +157,6 @@ final class SlowNodeDetector {
 
     private void onOutlier(NodeState node, String cause, int outlierCount, long nowMs) {
         if (slowNodes.containsKey(node.key)) {
-            node.cause = cause;
             // Healthy nodes have isolated outliers too.
             if (outlierCount > 1) {
                 node.restartProbation(nowMs);

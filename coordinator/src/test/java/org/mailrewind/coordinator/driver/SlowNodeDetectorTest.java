@@ -34,6 +34,13 @@ class SlowNodeDetectorTest {
     }
 
     @Test
+    void causeOfASlowNodeIsItsLatest() {
+        runFor(2, node -> node == 3 ? createDelays(1, 1, 40) : HEALTHY);
+        runFor(1, node -> node == 3 ? SLOW : HEALTHY);
+        assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains("network");
+    }
+
+    @Test
     void findsADiskThatOnlyReadsSlowly() {
         runFor(2, node -> node == 3 ? HEALTHY.toBuilder().setReadMs(40).build() : HEALTHY);
         assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains("a read from its disk");
