@@ -144,6 +144,16 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
                 .collect(Collectors.toSet());
     }
 
+    /** A store may list new objects with a delay, so a block that {@code listedIds} lacks is read. */
+    public boolean hasBlocks(Manifest manifest, Set<String> listedIds) {
+        try {
+            listBlockIds(manifest).filter(id -> !listedIds.contains(id)).forEach(this::readBlock);
+            return true;
+        } catch (BackupException.DamagedException _) {
+            return false;
+        }
+    }
+
     public byte[] readBlock(String id) {
         return readObject(resolveName("blocks", id));
     }

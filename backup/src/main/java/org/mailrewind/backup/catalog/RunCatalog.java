@@ -48,7 +48,7 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
         }
     }
 
-    /** Returns the catalog without what sorts before {@code id}, which is that of a manifest or a run. */
+    /** Returns the catalog without what sorts before the manifest {@code id}. */
     public RunCatalog expireBefore(String id) {
         String keptId = Collections.max(List.of(id, firstKeptId));
         return new RunCatalog(

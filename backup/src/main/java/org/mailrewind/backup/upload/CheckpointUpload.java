@@ -137,7 +137,7 @@ final class CheckpointUpload {
             manifest.addFiles(uploaded);
         }
         pendingBlocks.forEach(CompletableFuture::join);
-        if (!GroupBackup.listBlockIds(manifest.build()).allMatch(backup.listBlockIds()::contains)) {
+        if (!backup.hasBlocks(manifest.build(), backup.listBlockIds())) {
             throw new BackupException(
                     "blocks of " + backup.groupId() + " were deleted while its checkpoint was uploaded");
         }

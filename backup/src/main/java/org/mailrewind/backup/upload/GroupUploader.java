@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.TimeRange;
@@ -59,7 +60,12 @@ final class GroupUploader {
     GroupUploader(RaftGroup<?, ?> group, GroupBackup backup, UploadOptions options) {
         restorableEndMs = options.clock().millis();
         leader = new LeaderTerm(
-                group, group.getTerm(), backup, options, new RetentionClock(options.monotonicMs(), restorableEndMs));
+                group,
+                group.getTerm(),
+                backup,
+                options,
+                new RetentionClock(options.monotonicMs(), restorableEndMs),
+                new AtomicLong());
         data = group.getCommittedData();
         this.backup = backup;
     }

@@ -1,12 +1,22 @@
 package org.mailrewind.backup.upload;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.raft.RaftGroup;
 
-/** One term in which this node leads {@code group}, and writes its {@code backup}. */
+/**
+ * One term in which this node leads {@code group}, and writes its {@code backup}.
+ *
+ * @param lastSequence the highest of the versions that it has tried to write, which the store may lack now and have later
+ */
 record LeaderTerm(
-        RaftGroup<?, ?> group, long term, GroupBackup backup, UploadOptions options, RetentionClock retentionClock) {
+        RaftGroup<?, ?> group,
+        long term,
+        GroupBackup backup,
+        UploadOptions options,
+        RetentionClock retentionClock,
+        AtomicLong lastSequence) {
     boolean isLeading() {
         return group.isLeader() && group.getTerm() == term;
     }

@@ -24,6 +24,7 @@ final class OpenRun {
     private final String inheritedManifestId;
     private final NavigableSet<RunVersion> versions;
     private Run run;
+    private long auditedIndex;
     private volatile @Nullable StoredVersion stored;
     private volatile boolean isAbandoned;
     private volatile @Nullable Long intactEndMs;
@@ -38,6 +39,7 @@ final class OpenRun {
         this.versions = new ConcurrentSkipListSet<>(versions);
         this.inheritedManifestId = inheritedManifestId;
         startIndex = run.getLastIndex();
+        auditedIndex = startIndex;
         isNew = versions.isEmpty();
     }
 
@@ -48,6 +50,13 @@ final class OpenRun {
     synchronized Run updateRun(UnaryOperator<Run.Builder> change) {
         run = change.apply(run.toBuilder()).build();
         return run;
+    }
+
+    /** Returns the run's last index at the previous call, or at its resumption. A store may list the later batches with a delay. */
+    synchronized long advanceAuditedIndex() {
+        long previous = auditedIndex;
+        auditedIndex = run.getLastIndex();
+        return previous;
     }
 
     /** Returns the lowest index that the next checkpoint may have. */
@@ -124,11 +133,14 @@ final class OpenRun {
                 ? new RunVersion(
                         updated.getId(),
                         leader.term(),
-                        versions.isEmpty() ? 1 : versions.last().sequence() + 1)
+                        leader.lastSequence()
+                                .accumulateAndGet(
+                                        versions.isEmpty() ? 0 : versions.last().sequence(),
+                                        (own, listed) -> Math.max(own, listed) + 1))
                 : new RunVersion(updated.getId(), 0, 0);
         leader.checkLeading();
-        versions.add(version);
         leader.backup().putRun(version, updated);
+        versions.add(version);
         stored = new StoredVersion(version, updated);
     }
 

@@ -1,6 +1,6 @@
 package org.mailrewind.backup.upload;
 
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +22,6 @@ import org.mailrewind.backup.proto.Run;
  * can need, so a deletion may take effect at any later time, and a checkpoint may be uploading.
  */
 final class Pruner {
-    private record Expiry(String firstKeptId, String requiredManifestId) {}
-
     private final LeaderTerm leader;
     private final OpenRun open;
     private final GroupBackup backup;
@@ -51,7 +49,7 @@ final class Pruner {
         List<String> logRunIds = backup.listLogRunIds();
         leader.confirmLeadership();
 
-        RunCatalog remaining = stored.expireBefore(findFirstKeptId(stored, manifestIds, blockIds));
+        RunCatalog remaining = stored.expireBefore(findFirstKeptId(stored, blockIds));
         open.updateRun(run -> run.getFirstKeptId().compareTo(remaining.firstKeptId()) >= 0
                 ? run
                 : RunCatalog.dropExpiredCheckpoints(run.build(), remaining.firstKeptId()).toBuilder()
@@ -61,43 +59,38 @@ final class Pruner {
         Predicate<String> isManifestUnused =
                 id -> catalog.isManifestExpired(id) || isRunUnused.test(GroupBackup.getRunId(id));
 
-        long finishedGeneration = Math.min(
-                knownGeneration,
-                stored.runs().stream().mapToLong(Run::getFinishedGeneration).reduce(0, Math::max));
+        long maxGeneration = Math.min(knownGeneration, getFirstKeptGeneration(catalog));
         logRunIds.forEach(id -> deleteLog(id, isRunUnused.test(id) ? Long.MAX_VALUE : getLogStartIndex(catalog, id)));
         manifestIds.stream().filter(isManifestUnused).forEach(backup::deleteManifest);
         deleteBlocks(
-                catalog, manifestIds.stream().filter(isManifestUnused.negate()).toList(), blockIds, finishedGeneration);
+                catalog, manifestIds.stream().filter(isManifestUnused.negate()).toList(), blockIds, maxGeneration);
         deleteVersions(catalog);
         return catalog.firstKeptId().equals(remaining.firstKeptId());
     }
 
-    /** Returns the latest point before which all instants have expired, and which a complete checkpoint follows. */
-    private String findFirstKeptId(RunCatalog catalog, List<String> manifestIds, Set<String> blockIds) {
-        List<String> lostRunIds = catalog.listLostRunIds(manifestIds);
-        List<Expiry> expiries = new ArrayList<>();
-        boolean haveEarlierRunsExpired = true;
-        for (Run run : catalog.runs()) {
-            haveEarlierRunsExpired &= lostRunIds.stream().allMatch(id -> id.compareTo(run.getId()) > 0);
-            for (CheckpointSummary checkpoint : run.getCheckpointsList()) {
-                String manifestId = GroupBackup.getManifestId(run, checkpoint);
-                if (checkpoint.getTimeMs() > run.getCompleteMs()) {
-                    break;
-                } else if (checkpoint.getRetentionClockMs() <= cutoffMs) {
-                    expiries.add(new Expiry(manifestId, manifestId));
-                } else if (haveEarlierRunsExpired) {
-                    expiries.add(new Expiry(run.getId(), manifestId));
-                }
-            }
-            haveEarlierRunsExpired &= run.getRetentionClockMs() < cutoffMs;
-        }
-        return expiries.stream()
-                .filter(expiry -> expiry.firstKeptId().compareTo(catalog.firstKeptId()) > 0)
-                .sorted((left, right) -> right.firstKeptId().compareTo(left.firstKeptId()))
-                .filter(expiry -> RunAudit.isCheckpointComplete(backup, expiry.requiredManifestId(), blockIds))
-                .map(Expiry::firstKeptId)
+    /** Returns the latest complete checkpoint before the cutoff. All that precedes it has expired, even if it is missing now. */
+    private String findFirstKeptId(RunCatalog catalog, Set<String> blockIds) {
+        return catalog.runs().stream()
+                .flatMap(run -> run.getCheckpointsList().stream()
+                        .filter(checkpoint -> checkpoint.getRetentionClockMs() <= cutoffMs
+                                && checkpoint.getTimeMs() <= run.getCompleteMs())
+                        .map(checkpoint -> GroupBackup.getManifestId(run, checkpoint)))
+                .filter(id -> id.compareTo(catalog.firstKeptId()) > 0)
+                .sorted(Comparator.reverseOrder())
+                .filter(id -> RunAudit.isCheckpointComplete(backup, id, blockIds))
                 .findFirst()
                 .orElse("");
+    }
+
+    /** A later block that no manifest names may belong to a run that is missing with its manifests. Returns -1 if nothing has expired. */
+    private static long getFirstKeptGeneration(RunCatalog catalog) {
+        return catalog.runs().stream()
+                .flatMap(run -> run.getCheckpointsList().stream()
+                        .filter(checkpoint ->
+                                GroupBackup.getManifestId(run, checkpoint).equals(catalog.firstKeptId())))
+                .mapToLong(CheckpointSummary::getGeneration)
+                .findFirst()
+                .orElse(-1);
     }
 
     /** A deposed leader's run can sort after the one that continues, where {@code first_kept_id} never passes it. */
@@ -131,7 +124,7 @@ final class Pruner {
 
     /** A manifest that is missing or damaged may return, and keeps every block that it could name. */
     private void deleteBlocks(
-            RunCatalog catalog, List<String> listedManifestIds, Set<String> blockIds, long finishedGeneration) {
+            RunCatalog catalog, List<String> listedManifestIds, Set<String> blockIds, long maxGeneration) {
         Map<String, Long> generationsByManifestId = new HashMap<>();
         listedManifestIds.forEach(id -> generationsByManifestId.put(id, Long.MAX_VALUE));
         for (Run run : catalog.runs()) {
@@ -143,7 +136,7 @@ final class Pruner {
             }
         }
         Set<String> unusedIds = new HashSet<>(blockIds);
-        unusedIds.removeIf(id -> GroupBackup.getBlockGeneration(id) > finishedGeneration);
+        unusedIds.removeIf(id -> GroupBackup.getBlockGeneration(id) > maxGeneration);
         generationsByManifestId.forEach((manifestId, generation) -> {
             Optional<Manifest> manifest = backup.findManifest(manifestId);
             if (manifest.isPresent()) {

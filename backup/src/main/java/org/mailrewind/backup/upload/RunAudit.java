@@ -27,6 +27,7 @@ final class RunAudit {
      * @return the number of listed objects
      */
     static int auditRun(GroupBackup backup, OpenRun open) {
+        long lastIndex = open.advanceAuditedIndex();
         Run run = open.getRun();
         if (run.getCheckpointsCount() == 0) {
             return 0;
@@ -39,7 +40,7 @@ final class RunAudit {
         for (CheckpointSummary checkpoint : run.getCheckpointsList().reversed()) {
             String id = GroupBackup.getManifestId(run, checkpoint);
             boolean isComplete = (hasLaterComplete && !checkpoint.getIsIncomplete())
-                    ? manifestIds.contains(id)
+                    ? manifestIds.contains(id) || backup.findManifest(id).isPresent()
                     : isCheckpointComplete(backup, id, blockIds);
             if (isComplete && !hasLaterComplete) {
                 hasLaterComplete = true;
@@ -56,7 +57,7 @@ final class RunAudit {
         });
         Set<LogRange> ranges =
                 Set.copyOf(backup.listLogRanges(run.getId(), start.getIndex()).toList());
-        List<LogRange> needed = LogCoverage.selectRanges(ranges, start.getIndex(), run.getLastIndex());
+        List<LogRange> needed = LogCoverage.selectRanges(ranges, start.getIndex(), lastIndex);
         if (!ranges.containsAll(needed)) {
             LOG.warn(
                     "backup.url lacks log batches of {}, so a new run begins; `backup verify` names them",
@@ -87,7 +88,7 @@ final class RunAudit {
 
     static boolean isCheckpointComplete(GroupBackup backup, String manifestId, Set<String> blockIds) {
         return backup.findManifest(manifestId)
-                .filter(manifest -> GroupBackup.listBlockIds(manifest).allMatch(blockIds::contains))
+                .filter(manifest -> backup.hasBlocks(manifest, blockIds))
                 .isPresent();
     }
 }

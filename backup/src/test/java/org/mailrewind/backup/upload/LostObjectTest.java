@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.backup.catalog.TimeRange;
+import org.mailrewind.backup.upload.MemoryStore.Method;
 
 /** A missing or damaged object is named, and costs only the instants that need it. */
 final class LostObjectTest extends StoreFixture {
@@ -57,6 +59,58 @@ final class LostObjectTest extends StoreFixture {
 
         store.objects().putAll(removed);
         assertRestores(timeMs);
+    }
+
+    @Test
+    void runThatIsMissingWithItsManifestsDoesNotExpire() throws IOException {
+        long timeMs = runCycles(4);
+        Map<String, byte[]> removed = removeObjects(store.listNames("/runs/"));
+        removed.putAll(removeObjects(store.listNames("/checkpoints/")));
+
+        electLeader(1);
+        runCycles(CHECKPOINT_INTERVAL);
+        store.objects().putAll(removed);
+        runCycles(2);
+
+        assertRestores(timeMs);
+    }
+
+    @Test
+    void returningVersionsHideNoLaterInstant() throws IOException {
+        runCycles(20);
+        List<String> versions = store.listNames("/runs/");
+        Map<String, byte[]> removed = removeObjects(versions.subList(versions.size() - 5, versions.size()));
+
+        long timeMs = runCycles(3);
+        store.objects().putAll(removed);
+
+        assertRestores(timeMs);
+    }
+
+    @Test
+    void objectsThatAreListedLateAreNotLost() throws IOException {
+        Map<String, byte[]> unlisted = new HashMap<>();
+        interceptor = (method, name, effect) -> {
+            // A listing names a directory, and the writes of this cycle are hidden from it.
+            store.objects().putAll(unlisted);
+            effect.run();
+            if (method == Method.PUT) {
+                unlisted.put(name, store.objects().get(name));
+            } else if (name.endsWith("/")) {
+                store.objects().keySet().removeAll(unlisted.keySet());
+            }
+        };
+
+        for (int count = 0; count < 6; count++) {
+            runCycles(1);
+            store.objects().putAll(unlisted);
+            unlisted.clear();
+        }
+
+        assertThat(backup.listRestorableRanges())
+                .singleElement()
+                .extracting(TimeRange::endMs)
+                .isEqualTo(group.nowMs);
     }
 
     @Test
