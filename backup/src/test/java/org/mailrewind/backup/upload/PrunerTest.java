@@ -6,51 +6,94 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
+import org.mailrewind.backup.proto.Manifest;
+import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.upload.MemoryStore.Method;
 import org.mailrewind.model.FeatureLevel;
 
 final class PrunerTest extends StoreFixture {
+    /** Returns the manifests of {@code count} new checkpoints, which are one interval apart. */
+    private List<String> uploadCheckpoints(int count) throws IOException {
+        List<String> ids = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            runCycles(index == 0 ? CYCLE : CHECKPOINT_INTERVAL);
+            ids.add(backup.getGroup(SimulatedGroup.GROUP).listManifestIds().getLast());
+        }
+        assertThat(ids).doesNotHaveDuplicates();
+        return ids;
+    }
+
+    /** A new leader prunes at once: one pass announces the expiry, and the next deletes. */
+    private void pruneNow() throws IOException {
+        runCycles(1);
+        electLeader(0);
+        runCycles(3);
+    }
+
+    /** Expects exactly these checkpoints of one run, their blocks, and its log after the first. Unfinished blocks do not count. */
+    private void assertKeepsOnly(List<String> manifestIds) {
+        GroupBackup objects = backup.getGroup(SimulatedGroup.GROUP);
+        List<Manifest> manifests =
+                manifestIds.stream().map(objects::readManifest).toList();
+        Run run = objects.readCatalog().runs().getFirst();
+        assertThat(objects.listManifestIds()).isEqualTo(manifestIds);
+        assertThat(objects.listBlockIds())
+                .filteredOn(id -> GroupBackup.getBlockGeneration(id) <= run.getFinishedGeneration())
+                .hasSameElementsAs(
+                        manifests.stream().flatMap(GroupBackup::listBlockIds).toList());
+        assertThat(objects.listLogRanges(run.getId(), 0))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(manifests.getFirst().getSummary().getIndex() + 1, run.getLastIndex())
+                                .mapToObj(index -> new LogRange(index, index))
+                                .toList());
+    }
+
     @Test
     void cutoffKeepsTheCheckpointBeforeIt() throws IOException {
-        runCycles(RETENTION.multipliedBy(4));
+        List<String> manifestIds = uploadCheckpoints(5);
 
-        long cutoffMs = group.nowMs - RETENTION.toMillis();
-        assertThat(getStartMs()).isBetween(cutoffMs - 2 * CHECKPOINT_INTERVAL.toMillis(), cutoffMs);
-        assertRestores(cutoffMs);
-        assertThat(listProblems()).isEmpty();
-        assertThat(store.listNames("/checkpoints/")).hasSizeBetween(3, 4);
-        // All checkpoints share the table file.
-        assertThat(store.listNames("/blocks/"))
-                .hasSize(store.listNames("/checkpoints/").size() + 1);
-        assertThat(store.listNames("/log/"))
-                .hasSizeLessThanOrEqualTo((int) ((group.nowMs - getStartMs()) / CYCLE.toMillis()));
+        pruneNow();
+
+        assertKeepsOnly(manifestIds.subList(2, 5));
+        assertRestores(group.nowMs - RETENTION.toMillis());
         assertThat(store.listNames("/runs/")).hasSizeLessThan(16);
     }
 
     @Test
     void earlierRunStaysWhileItCoversTheCutoff() throws IOException {
-        long timeMs = runCycles(3);
-        String runId = backup.getGroup(SimulatedGroup.GROUP)
-                .readCatalog()
-                .runs()
-                .getFirst()
-                .getId();
+        List<String> earlierIds = uploadCheckpoints(2);
+        long timeMs = runCycles(10);
         startNewRun();
+        GroupBackup objects = backup.getGroup(SimulatedGroup.GROUP);
+        String runId = GroupBackup.getRunId(earlierIds.getFirst());
+        long keptIndex = objects.readManifest(earlierIds.getLast()).getSummary().getIndex();
 
-        runCycles(RETENTION.minus(CYCLE.multipliedBy(4)));
+        runCycles(RETENTION.minus(CYCLE.multipliedBy(10)));
+        pruneNow();
+        assertThat(objects.listManifestIds())
+                .filteredOn(id -> id.startsWith(runId))
+                .containsExactly(earlierIds.getLast());
+        assertThat(objects.listLogRanges(runId, 0).map(LogRange::firstIndex))
+                .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(keptIndex + 1, keptIndex + 10)
+                        .boxed()
+                        .toList());
         assertRestores(timeMs);
 
-        runCycles(CHECKPOINT_INTERVAL);
+        runCycles(10);
+        pruneNow();
         assertThat(store.listNames(runId)).isEmpty();
-        assertThat(listProblems()).isEmpty();
+        assertKeepsOnly(objects.readCatalog().listManifestIds());
     }
 
     @Test
     void latestInstantOutlastsTheRetention() throws IOException {
+        List<String> manifestIds = uploadCheckpoints(2);
         long timeMs = runCycles(3);
         interceptor = (method, name, effect) -> {
             if (method == Method.PUT && name.contains("/checkpoints/")) {
@@ -62,6 +105,7 @@ final class PrunerTest extends StoreFixture {
         startNewRun();
         runCycles(RETENTION.multipliedBy(3));
 
+        assertKeepsOnly(manifestIds.subList(1, 2));
         assertRestores(timeMs);
     }
 
