@@ -13,6 +13,9 @@ before it counts a pre-vote, a voter before it grants one, and a leader before i
 would add one case: a peer that was silent since before the snapshot, and so within 10 s of its demotion. It would restart every replica at each
 clock correction, and stop a shard if that happened beside a failed node.
 
+**A wrong first version.** A clock that jumped an hour ahead and back then recorded times in the interval that it had skipped. The node took each for a revert,
+and restarted its replicas without end. `fault-tests/run control` found it. A skipped interval now ends when the clock returns to before its end.
+
 **What remains.** That case; a peer that has restarted since and saw no later write; and the writes of a resumed leader before its first heartbeat returns.
 
 **Cost.** About 20 bytes per group in each answer to a heartbeat.

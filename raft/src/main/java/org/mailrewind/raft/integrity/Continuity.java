@@ -24,7 +24,8 @@ public final class Continuity {
 
     private final RuntimeRecord runtimeRecord;
     private final String groupId;
-    private final Set<WitnessedState> usedEvidence = ConcurrentHashMap.newKeySet();
+    private final Set<Long> usedIndexes = ConcurrentHashMap.newKeySet();
+    private final Set<Long> usedTimesMs = ConcurrentHashMap.newKeySet();
     private boolean continuous;
     /** See {@link RuntimeRecord#findUnfencedTimeMs}. It is {@link Long#MAX_VALUE} unless the continuity is inherited. */
     private long inheritedTimeMs;
@@ -69,8 +70,10 @@ public final class Continuity {
     public boolean provesRevert(WitnessedState witnessed, LogPosition lastEntry) {
         boolean lacksEntries = witnessed.getStoredIndex() > lastEntry.index()
                 && !Epochs.isGapBetween(witnessed.getTerm(), lastEntry.term());
-        return (lacksEntries || runtimeRecord.isUnrecordedTime(witnessed.getRecordedTimeMs()))
-                && usedEvidence.add(witnessed.toBuilder().clearTerm().build());
+        long timeMs = witnessed.getRecordedTimeMs();
+        boolean isNewIndex = lacksEntries && usedIndexes.add(witnessed.getStoredIndex());
+        boolean isNewTime = runtimeRecord.isUnrecordedTime(timeMs) && usedTimesMs.add(timeMs);
+        return isNewIndex || isNewTime;
     }
 
     public synchronized boolean isContinuous() {

@@ -20,6 +20,8 @@ final class RecordedTimes {
     private long highestTimeMs;
 
     synchronized void addTime(long timeMs) {
+        // A clock that is set back passes through the intervals that it had skipped.
+        gapEndsMs.values().removeIf(endMs -> endMs > timeMs);
         if (highestTimeMs > 0 && timeMs - highestTimeMs > MIN_GAP_MS) {
             gapEndsMs.put(highestTimeMs, timeMs);
             if (gapEndsMs.size() > MAX_GAP_COUNT) {

@@ -18,6 +18,14 @@ class RecordedTimesTest {
     }
 
     @Test
+    void clockThatReturnsFromAJumpAheadDisownsNoTime() {
+        long[] recordedMs = {10_000, 3_610_200, 3_610_400, 10_600, 10_800};
+        LongStream.of(recordedMs).forEach(times::addTime);
+
+        assertThat(LongStream.of(recordedMs).filter(times::isUnrecorded)).isEmpty();
+    }
+
+    @Test
     void clockThatIsSetBackAndForthDisownsNoTime() {
         long[] recordedMs = {50_000, 50_200, 10_000, 10_200, 50_400, 90_000};
         LongStream.of(recordedMs).forEach(times::addTime);
