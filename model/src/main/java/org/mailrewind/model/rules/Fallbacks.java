@@ -12,6 +12,9 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
+import org.mailrewind.model.proto.Deliver;
+import org.mailrewind.model.proto.UnsentMail;
+import org.mailrewind.model.rules.FamilyVerb.Operand;
 
 /** The effect of a Deliver with {@code unsent_mail}: the INBOX message that a forward or rejection had replaced. */
 final class Fallbacks {
@@ -29,24 +32,62 @@ final class Fallbacks {
     }
 
     /**
-     * Returns the message to create, unless a delivery has one that is kept outside the site filter's other folders.
+     * Returns the message to create, unless a delivery has one that is kept outside the site filter's other folders. Later verbs
+     * name the live INBOX message, so this timeline's gets its id.
      *
      * @param placements those of the fallback, or none if the verb has no effect on this timeline
+     * @param live the live family before the verb
      */
-    static Optional<Message> createMessage(EmailId emailId, List<Placement> placements, Family family) {
-        if (placements.isEmpty()
-                || listDeliveredMessages(emailId, family::findMessage).stream()
-                        .anyMatch(message -> message.isKept()
-                                && (message.folder().equals(FolderNames.INBOX)
-                                        || Deliveries.findIndex(placements, message.folder()) < 0))) {
+    static Optional<Message> prepareMessage(
+            FamilyTimeline timeline, Deliver deliver, List<Placement> placements, Family live) {
+        EmailId emailId = new EmailId(deliver.getRepeatOf());
+        List<Message> delivered = listDeliveredMessages(emailId, timeline.family::findMessage);
+        UnsentMail unsent = deliver.getUnsentMail();
+        Optional<MessageId> liveId = unsent.hasMessageOrdinal()
+                ? Optional.of(MessageId.of(emailId.value(), unsent.getMessageOrdinal()))
+                : Optional.empty();
+        if (placements.isEmpty() || delivered.stream().anyMatch(message -> isUsersCopy(message, placements))) {
+            delivered.stream()
+                    .filter(message -> message.folder().equals(FolderNames.INBOX))
+                    .findFirst()
+                    .filter(message -> liveId.isPresent() && !liveId.get().equals(message.id()))
+                    .ifPresent(message -> {
+                        releaseId(timeline, emailId, liveId.orElseThrow(), live);
+                        replaceId(timeline, emailId, message.id(), liveId.orElseThrow());
+                    });
             return Optional.empty();
         }
-        Placement inbox = placements.get(Deliveries.findIndex(placements, FolderNames.INBOX));
+        liveId.ifPresent(id -> releaseId(timeline, emailId, id, live));
         // The lower ordinals belong to the site filter's other folders.
-        return IntStream.range(placements.size() - 1, MAX_ORDINAL_COUNT)
+        MessageId id = liveId.orElseGet(() -> findFreeId(timeline, emailId, placements.size() - 1, live));
+        Placement inbox = placements.get(Deliveries.findIndex(placements, FolderNames.INBOX));
+        return Optional.of(new Message(id, emailId, FolderNames.INBOX, inbox.flags(), false, 0));
+    }
+
+    private static boolean isUsersCopy(Message message, List<Placement> placements) {
+        return message.isKept()
+                && (message.folder().equals(FolderNames.INBOX)
+                        || Deliveries.findIndex(placements, message.folder()) < 0);
+    }
+
+    /** The live mailbox lacked {@code id} before the verb, so this timeline's message can take another. */
+    private static void releaseId(FamilyTimeline timeline, EmailId emailId, MessageId id, Family live) {
+        if (timeline.family.hasMessage(id)) {
+            replaceId(timeline, emailId, id, findFreeId(timeline, emailId, 0, live));
+        }
+    }
+
+    private static void replaceId(FamilyTimeline timeline, EmailId emailId, MessageId oldId, MessageId newId) {
+        Operand operand = new Operand(newId, emailId, 0, FolderNames.INBOX, false, false);
+        MissingMessages.replaceIds(timeline.family, oldId, operand);
+        SavedImages.replaceIds(timeline, oldId, operand);
+    }
+
+    private static MessageId findFreeId(FamilyTimeline timeline, EmailId emailId, int firstOrdinal, Family live) {
+        return IntStream.iterate(firstOrdinal, ordinal -> ordinal + 1)
                 .mapToObj(ordinal -> MessageId.of(emailId.value(), ordinal))
-                .filter(id -> family.findMessage(id) == null)
+                .filter(id -> !timeline.family.hasMessage(id) && !live.hasMessage(id))
                 .findFirst()
-                .map(id -> new Message(id, emailId, FolderNames.INBOX, inbox.flags(), false, 0));
+                .orElseThrow();
     }
 }

@@ -212,13 +212,15 @@ public final class LiveVerbs implements RuleContext {
                 new Family(List.copyOf(members.values())),
                 new FamilyVerb(position, verb, List.of(), true, placements, List.of()));
         update.writeUnnamedMessages(state);
-        update.after().listMessages().stream()
-                .filter(message -> !members.containsKey(message.id()))
-                .forEach(message -> update.writeMessage(state, message.id(), false));
+        Deliver.Builder completed = deliver.toBuilder().addFolders(FolderNames.INBOX);
+        for (Message message : update.after().listMessages()) {
+            if (!members.containsKey(message.id())) {
+                update.writeMessage(state, message.id(), false);
+                completed.getUnsentMailBuilder().setMessageOrdinal(message.id().getOrdinal());
+            }
+        }
         state.setDiscarded(emailId, false);
-        return Verb.newBuilder()
-                .setDeliver(deliver.toBuilder().addFolders(FolderNames.INBOX))
-                .build();
+        return Verb.newBuilder().setDeliver(completed).build();
     }
 
     private void deleteFolder(DeleteFolder delete) {

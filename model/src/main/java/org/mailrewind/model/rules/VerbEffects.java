@@ -164,7 +164,7 @@ record VerbEffects(FamilyTimeline timeline, FamilyVerb verb, Family live, RuleCo
     private void deliverEmail(Deliver deliver) {
         EmailId emailId = Verbs.getEmailId(verb.position(), deliver);
         if (deliver.hasUnsentMail()) {
-            Fallbacks.createMessage(emailId, verb.placements(), timeline.family).ifPresent(this::putMessage);
+            Fallbacks.prepareMessage(timeline, deliver, verb.placements(), live).ifPresent(this::putMessage);
             return;
         }
         if (!timeline.family.isEmpty()

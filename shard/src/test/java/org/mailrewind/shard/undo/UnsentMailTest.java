@@ -11,9 +11,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.MailboxRequest;
+import org.mailrewind.client.proto.OutboxEvent;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
@@ -88,6 +91,44 @@ class UnsentMailTest extends UserFilterFixture {
         assertThat(listMessages()).containsExactly("Archive: a", "INBOX: a");
         assertThat(listInboxKeywords()).containsExactly("$Phishing");
         assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void writesToTheInboxMessageSurviveAChangeOfTheSiteCopies(boolean hasCopyLive, boolean cancelsForward) {
+        String copy = "fileinto :copy \"Archive\";";
+        activateFilter(hasCopyLive ? copy : "keep;");
+        hijackScript(FORWARD);
+        deliverEmail("a");
+        refuseQueuedMail();
+        emptyFolder("INBOX");
+
+        Repair.Builder repair = createFilterRepair(hasCopyLive ? "keep;" : copy);
+        runUndo(cancelsForward ? repair.addCancelledClients(HIJACKER) : repair);
+        assertThat(listMessages()).doesNotContain("INBOX: a").hasSizeLessThan(2);
+        assertThat(hasCopyLive || listMessages().contains("Archive: a")).isTrue();
+        revertLastUndo();
+        assertThat(listMessages()).isEqualTo(hasCopyLive ? List.of("Archive: a") : List.of());
+    }
+
+    @Test
+    void secondRefusalAfterAnUndoReturnsNoDeletedEmail() {
+        activateScript(FORWARD);
+        hijackScript("redirect \"hijacker@example.com\"; " + FORWARD);
+        deliverEmail("a");
+        MailboxRequest.Builder refusal = Requests.start();
+        refusal.getUpdateOutboxBuilder()
+                .setEmailId(readMailbox(Requests.ADDRESS, StoredMailbox::getVersion))
+                .setEvent(OutboxEvent.OUTBOX_EVENT_REFUSED)
+                .getActionBuilder()
+                .setRecipient("hijacker@example.com");
+        call(refusal);
+        assertThat(listMessages()).containsExactly("INBOX: a");
+        emptyFolder("INBOX");
+
+        runUndo(cancelHijacker());
+        refuseQueuedMail();
+        assertThat(listMessages()).isEmpty();
     }
 
     @Test

@@ -179,9 +179,15 @@ public final class UserFilterReplay implements UserFilterPlan {
                     : Verdict.getDefaultInstance();
         }
         UnsentMail unsent = delivery.parseDeliver().getUnsentMail();
-        Verdict verdict = unsent.getDeliveryPosition() > plan.getStartPosition()
-                ? getFallback(emailId, unsent.getAction())
-                : delivery.getVerdict();
+        Verdict verdict = delivery.getVerdict();
+        if (unsent.getDeliveryPosition() > plan.getStartPosition()) {
+            Fallback fallback = fallbacksByEmail.get(emailId);
+            // An email that went to INBOX live does so for any action of the plan, or a later refusal would deliver it
+            // again.
+            verdict = fallback != null && !delivery.isDuplicate()
+                    ? fallback.verdict()
+                    : getFallback(emailId, unsent.getAction());
+        }
         if (verdict.getTargetsCount() > 0) {
             fallbacksByEmail.remove(emailId);
         }
