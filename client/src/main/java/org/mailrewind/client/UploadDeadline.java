@@ -90,11 +90,12 @@ public final class UploadDeadline implements MailboxClient {
                 .getUploadId();
     }
 
-    private void keepForRetry(MailboxRequest request) {
-        Upload upload = uploadsById.remove(getUploadId(request));
-        if (upload != null) {
+    /** Also keeps the uploads that were in time, because the sender repeats the email for all of its recipients. */
+    private void keepForRetry() {
+        uploadsById.values().removeIf(upload -> {
             InterruptedUploads.PROCESS.addUpload(upload.key(), upload.progress(), nanoClock.getAsLong());
-        }
+            return true;
+        });
     }
 
     private Duration getRemainingTime() {
@@ -109,7 +110,7 @@ public final class UploadDeadline implements MailboxClient {
         long startNanos = nanoClock.getAsLong();
         Duration remaining = getRemainingTime();
         if (remaining.toNanos() <= Math.max(MIN_REMAINING_TIME.toNanos(), slowestChunkNanos.get())) {
-            keepForRetry(request);
+            keepForRetry();
             return CompletableFuture.failedFuture(new UnavailableException(
                     "the email cannot be stored within " + TIMEOUT.toMillis() + " ms during an undo", false));
         }
@@ -117,11 +118,10 @@ public final class UploadDeadline implements MailboxClient {
             if (request.hasUploadChunk()) {
                 slowestChunkNanos.accumulateAndGet(nanoClock.getAsLong() - startNanos, Math::max);
                 if (failure != null) {
-                    keepForRetry(request);
+                    keepForRetry();
                 }
-            } else if (failure == null && request.getDeliver().getContent().getShared()) {
-                // If another shard is late, the sender repeats the email for all of its recipients.
-                keepForRetry(request);
+            } else if (failure != null || !request.getDeliver().getContent().getShared()) {
+                uploadsById.remove(getUploadId(request));
             }
         });
     }

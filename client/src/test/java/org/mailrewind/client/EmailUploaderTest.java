@@ -51,6 +51,24 @@ class EmailUploaderTest {
     }
 
     @Test
+    void uploadOfAnAcceptedEmailIsNotReused() {
+        MailboxClient shard = _ -> CompletableFuture.completedFuture(MailboxResponse.getDefaultInstance());
+        List<Long> uploadIds = new ArrayList<>();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            MailboxClient client = new UploadDeadline(shard, () -> true, () -> 0);
+            EmailContent content = EmailUploader.uploadShared(
+                            client, "resent@example.org", ByteBuffer.allocate(300_000))
+                    .join();
+            client.call(MailboxRequest.newBuilder()
+                            .setDeliver(DeliverEmail.newBuilder().setContent(content))
+                            .build())
+                    .join();
+            uploadIds.add(content.getUploadId());
+        }
+        assertThat(uploadIds).doesNotHaveDuplicates();
+    }
+
+    @Test
     void retriesDuringAnUndoContinueTheUploadOfTheSameBytes() {
         AtomicLong nowNanos = new AtomicLong();
         List<UploadChunk> chunks = new ArrayList<>();

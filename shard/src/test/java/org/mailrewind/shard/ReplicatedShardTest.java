@@ -396,9 +396,32 @@ class ReplicatedShardTest {
     }
 
     @Test
+    void bodyThatIsDamagedOnAllReplicasIsRepairedFromTheLog() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverCheckpointedEmail(email);
+        for (Node node : nodes) {
+            damageBody(node);
+        }
+
+        waitUntil(() -> tryReadEmail(emailId, email.length).length() == email.length);
+
+        assertThat(tryReadEmail(emailId, email.length)).isEqualTo(new String(email, ISO_8859_1));
+    }
+
+    @Test
     void bodyThatIsDamagedOnAllReplicasCostsOnlyItsEmail() throws Exception {
         byte[] email = createLargeEmail();
         long emailId = deliverCheckpointedEmail(email);
+        // The second checkpoint drops the entries of the first.
+        client.call(Requests.deliver("earlier").build()).join();
+        for (Node node : nodes) {
+            RaftGroup<?, ?> group = getGroup(node, 0);
+            long firstIndex = group.getCommittedData().getFirstIndex();
+            waitUntil(() -> {
+                group.writeCheckpoint().exceptionally(_ -> null).join();
+                return group.getCommittedData().getFirstIndex() > firstIndex;
+            });
+        }
         for (Node node : nodes) {
             damageBody(node);
         }
@@ -410,7 +433,7 @@ class ReplicatedShardTest {
         assertThat(tryReadEmail(emailId, email.length)).hasSize(email.length);
         assertThat(listAlerts()).anyMatch(alert -> alert.contains("lost-emails.txt"));
         client.call(Requests.deliver("later").build()).join();
-        assertThat(countMessages()).isEqualTo(3);
+        assertThat(countMessages()).isEqualTo(4);
     }
 
     @Test

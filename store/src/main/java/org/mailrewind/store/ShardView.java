@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.store.body.BodyRow;
 import org.mailrewind.store.body.BodySegment;
 import org.mailrewind.store.body.BodySegmentTable;
 import org.mailrewind.store.database.Snapshot;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
 import org.mailrewind.store.segment.ReplaySegments;
 
@@ -76,6 +78,34 @@ public final class ShardView extends ShardReader implements AutoCloseable {
 
     public boolean hasSegmentValue(ValuePointer pointer) {
         return BodySegmentTable.findOwner(rows, pointer) != null;
+    }
+
+    /**
+     * Returns by file name what else a placeholder for the value replaces: the {@code text} of a body whose attachments are
+     * lost, or the stored row of its {@code attachments}. It omits a row that is damaged too.
+     */
+    public Map<String, byte[]> readRowsBeside(ValuePointer pointer) {
+        BodySegmentTable.Owner owner = BodySegmentTable.findOwner(rows, pointer);
+        if (owner == null) {
+            return Map.of();
+        }
+        boolean isTextLost = owner.family() == Family.BODIES;
+        byte[] row;
+        try {
+            row = rows.get(isTextLost ? Family.ATTACHMENTS : Family.BODIES, owner.key());
+        } catch (StorageException e) {
+            if (e.getDamagedValue() == null) {
+                throw e;
+            }
+            return Map.of();
+        }
+        if (row == null || isTextLost) {
+            return row == null ? Map.of() : Map.of("attachments", row);
+        }
+        BodyRow body = new BodyRow(row, row.length);
+        byte[] text = new byte[body.getTextSizeBytes()];
+        body.unpackText(text, 0);
+        return Map.of("text", text);
     }
 
     /** For a value that several mailboxes share, this reads all of the shard's emails' rows. */

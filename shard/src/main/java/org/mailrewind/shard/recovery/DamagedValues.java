@@ -2,6 +2,7 @@ package org.mailrewind.shard.recovery;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,7 @@ public final class DamagedValues implements AutoCloseable {
     private enum Progress {
         REPAIRING,
         UNREPAIRED,
-        /** No replica has the value. */
+        /** Neither a peer nor this replica's log has the value. */
         LOST,
         /** No email contains the lost value, so its row is about to be reclaimed. */
         UNUSED
@@ -152,8 +153,9 @@ public final class DamagedValues implements AutoCloseable {
             return true;
         }
         // A follower's peers can have moved the value with a compaction that it has yet to apply.
-        boolean isLostOnPeers =
-                outcome == Outcome.DAMAGED_ON_PEERS || (outcome == Outcome.ABSENT_ON_PEERS && replica.isLeading());
+        boolean isLostOnPeers = outcome == Outcome.DAMAGED_ON_PEERS
+                || outcome == Outcome.DAMAGED_OR_ABSENT
+                || (outcome == Outcome.ABSENT_ON_PEERS && replica.isLeading());
         if (!repairer.isDamagedInCheckpoint(pointer)) {
             boolean mayPeerSupply = outcome == Outcome.PEER_SILENT || outcome == Outcome.ABSENT_ON_PEERS;
             boolean isLeaderless = replica.getGroup().getLeader().isEmpty();
@@ -162,8 +164,12 @@ public final class DamagedValues implements AutoCloseable {
                 return true;
             }
         } else if (isLostOnPeers && pending.get(pointer) != Progress.UNUSED) {
+            if (pending.get(pointer) != Progress.LOST && repairer.repairFromLog(pointer)) {
+                return true;
+            }
             pending.put(pointer, Progress.LOST);
-            return replica.isLeading()
+            return outcome == Outcome.DAMAGED_ON_PEERS
+                    && replica.isLeading()
                     && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
                     && replaceLostValue(pointer);
         }
@@ -183,8 +189,9 @@ public final class DamagedValues implements AutoCloseable {
         }
         List<String> descriptions = replica.read(
                 view -> emails.stream().map(email -> email.describe(view)).toList());
-        keptData.keepLostValue(
-                replica.getShard(), pointer, replica.getDatabase().readUnverifiedSegmentValue(pointer), descriptions);
+        Map<String, byte[]> remains = new HashMap<>(replica.read(view -> view.readRowsBeside(pointer)));
+        remains.put("value", replica.getDatabase().readUnverifiedSegmentValue(pointer));
+        keptData.keepLostValue(replica.getShard(), pointer, remains, descriptions);
         return replica.getProposer()
                 .submit(Command.newBuilder()
                         .setReplaceLostValue(LostValues.createCommand(replica.getShard(), pointer, emails)))
@@ -211,7 +218,7 @@ public final class DamagedValues implements AutoCloseable {
      * See {@link org.mailrewind.store.database.CheckpointScan.Repairer}. A value that no replica has makes no checkpoint
      * worse than the latest one, and is no reason to leave service.
      *
-     * @throws StorageException of kind IO if a peer that may have the value does not answer
+     * @throws StorageException of kind IO if this replica serves, and the peers' answers decide nothing
      */
     public boolean repairCheckpointValue(ValuePointer pointer, Consumer<byte[]> writer) {
         Outcome outcome = repairer.repairValue(pointer, writer);
@@ -223,9 +230,8 @@ public final class DamagedValues implements AutoCloseable {
         }
         startRepair(pointer);
         return switch (outcome) {
-            case REPAIRED, DAMAGED_ON_PEERS -> true;
-            case ABSENT_ON_PEERS, UNKNOWN -> false;
-            case PEER_SILENT -> {
+            case REPAIRED, DAMAGED_ON_PEERS, DAMAGED_OR_ABSENT -> true;
+            case ABSENT_ON_PEERS, UNKNOWN, PEER_SILENT -> {
                 // A replica that is out of service must report the damage, or no forced recovery could salvage it.
                 if (replica.getGroup().getStatus().role() == GroupStatus.Role.RECOVERING) {
                     yield false;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -90,12 +91,15 @@ public record KeptData(Path shardsDirectory) {
     }
 
     /** Saves the remains of a value that is about to get a placeholder, and lists the {@code emails} that contain it. */
-    void keepLostValue(int shard, ValuePointer pointer, byte[] damagedBytes, List<String> emails) throws IOException {
+    void keepLostValue(int shard, ValuePointer pointer, Map<String, byte[]> remainsByName, List<String> emails)
+            throws IOException {
         Path directory = getRoot()
                 .resolve(ShardAccess.getGroupId(shard) + LOST_VALUE_INFIX + pointer.segmentNumber() + "-"
                         + pointer.offset());
         DurableFiles.createDirectories(directory);
-        DurableFiles.sync(Files.write(directory.resolve("value"), damagedBytes));
+        for (Map.Entry<String, byte[]> remains : remainsByName.entrySet()) {
+            DurableFiles.sync(Files.write(directory.resolve(remains.getKey()), remains.getValue()));
+        }
         DurableFiles.sync(Files.write(directory.resolve(LOST_EMAILS_FILE), emails));
         DurableFiles.sync(directory);
     }

@@ -1,24 +1,31 @@
 package org.mailrewind.shard.recovery;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.LogRecords;
 import org.mailrewind.raft.RaftGroup;
+import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcException;
 import org.mailrewind.rpc.RpcMethod;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.machine.LostValues;
+import org.mailrewind.shard.proto.Entry;
 import org.mailrewind.shard.proto.SegmentValue;
 import org.mailrewind.shard.proto.SegmentValue.State;
 import org.mailrewind.shard.proto.SegmentValueReference;
@@ -44,6 +51,7 @@ public record ValueRepairer(
         NodeResources resources) {
     private static final Logger LOG = LoggerFactory.getLogger(ValueRepairer.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int LOG_BATCH_BYTES = 4 << 20;
     private static final RpcMethod<SegmentValueReference, SegmentValue> READ_VALUE =
             RpcMethod.of("shard.ReadSegmentValue", SegmentValueReference.parser(), SegmentValue.parser());
 
@@ -59,8 +67,10 @@ public record ValueRepairer(
     /** The result of asking every peer once. */
     enum Outcome {
         REPAIRED,
-        /** Each peer has a damaged copy or none, and not all have none. It is also the result without peers. */
+        /** Each peer has a damaged copy. It is also the result without peers. */
         DAMAGED_ON_PEERS,
+        /** Some peers have a damaged copy and the others none, so a replica that one of those replaces may be intact. */
+        DAMAGED_OR_ABSENT,
         /** No peer has the value, because they have moved or deleted it, or are empty. */
         ABSENT_ON_PEERS,
         /** Every peer that has answered has a damaged copy, and one or more have not answered. */
@@ -159,9 +169,56 @@ public record ValueRepairer(
         if (answers.contains(Answer.SILENT)) {
             return answers.contains(Answer.ABSENT) ? Outcome.UNKNOWN : Outcome.PEER_SILENT;
         }
-        return answers.isEmpty() || answers.contains(Answer.DAMAGED)
-                ? Outcome.DAMAGED_ON_PEERS
-                : Outcome.ABSENT_ON_PEERS;
+        if (!answers.contains(Answer.ABSENT)) {
+            return Outcome.DAMAGED_ON_PEERS;
+        }
+        return answers.contains(Answer.DAMAGED) ? Outcome.DAMAGED_OR_ABSENT : Outcome.ABSENT_ON_PEERS;
+    }
+
+    /** Repairs the value if an entry of this replica's log has it, which reaches back beyond the latest checkpoint. */
+    boolean repairFromLog(ValuePointer pointer) throws IOException {
+        RaftGroup<?, ?> group = replica.getGroup();
+        CommittedData log = group.getCommittedData();
+        long lastIndex = group.getStatus().appliedIndex();
+        for (long index = log.getFirstIndex(); index <= lastIndex; ) {
+            List<WalEntry> entries = log.readEntries(index, lastIndex, LOG_BATCH_BYTES);
+            for (WalEntry entry : entries) {
+                byte[] value = entry.command()
+                        ? findValue(
+                                LogRecords.parseRecord(
+                                        Entry.parser(), UnsafeByteOperations.unsafeWrap(entry.payload())),
+                                pointer)
+                        : null;
+                if (value != null) {
+                    replica.getDatabase().repairSegmentValue(pointer, value);
+                    LOG.error(
+                            "Shard {} has repaired the damaged {} from its log; check the disk",
+                            replica.getShard(),
+                            pointer);
+                    resources.corruptions.increment();
+                    return true;
+                }
+            }
+            index += Math.max(1, entries.size());
+        }
+        return false;
+    }
+
+    /** The leader logs a body's rows as they are stored. */
+    private static byte @Nullable [] findValue(Object field, ValuePointer pointer) {
+        return switch (field) {
+            case ByteString bytes
+            when bytes.size() == pointer.sizeBytes() && pointer.matchesValue(bytes.toByteArray()) ->
+                bytes.toByteArray();
+            case Message message -> findValue(List.copyOf(message.getAllFields().values()), pointer);
+            case List<?> elements ->
+                elements.stream()
+                        .map(element -> findValue(element, pointer))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+            default -> null;
+        };
     }
 
     private Answer askPeer(NodeAddress peer, ValuePointer pointer, Consumer<byte[]> writer) {
