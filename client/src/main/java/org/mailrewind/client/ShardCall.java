@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Failure;
@@ -58,6 +59,9 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
 
     /** Reports of progress extend the call until this time. */
     private final long progressDeadlineNanos;
+
+    /** While it holds, progress extends nothing, because a write must be answered or refused within 2 s. */
+    BooleanSupplier isUndoActive = () -> false;
 
     /** When the leader last reported progress, or null. */
     private @Nullable Long progressNanos;
@@ -114,7 +118,7 @@ final class ShardCall<Q extends MessageLite, R extends MessageLite> {
     void recordProgress(long nowNanos) {
         progressNanos = nowNanos;
         suspectNanos = nowNanos + PROGRESS_POLL_INTERVAL_NANOS + ShardClient.MAILBOX_SUSPECT_DELAY.toNanos();
-        if (nowNanos - progressDeadlineNanos < 0) {
+        if (nowNanos - progressDeadlineNanos < 0 && !isUndoActive.getAsBoolean()) {
             deadlineNanos = nowNanos + ShardClient.MAILBOX_TIMEOUT.toNanos();
             answerDeadlineNanos = answerDeadlineNanos - deadlineNanos > 0 ? answerDeadlineNanos : deadlineNanos;
         }

@@ -251,6 +251,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 start + MAILBOX_SUSPECT_DELAY.toNanos(),
                 start + Math.min(MAILBOX_TIMEOUT.toNanos(), answerTimeout.toNanos()));
         call.answerDeadlineNanos = start + answerTimeout.toNanos();
+        call.isUndoActive = this::isUndoActive;
         if (request.hasCompleteDelivery() || request.hasPublishCopy()) {
             call.resolutionDeadlineNanos = start + COMPLETION_TIMEOUT.toNanos();
         } else if (UnstagedCopies.isPage(request)) {

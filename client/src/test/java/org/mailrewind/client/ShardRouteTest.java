@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.RecordingRpcClient.SentCall;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.Failure;
@@ -102,11 +104,13 @@ class ShardRouteTest {
                 .isFalse();
     }
 
-    @Test
-    void repeatsACallThatIsInProgressForAMinute() {
+    @ParameterizedTest
+    @CsvSource({"false, 60, 65", "true, 0, 2"})
+    void repeatsACallThatIsInProgressForAMinuteExceptDuringAnUndo(
+            boolean isUndoActive, long minSeconds, long maxSeconds) {
         MailboxResponse.Builder progress = createFailure(FailureCode.FAILURE_CODE_OVERLOADED).toBuilder();
         progress.getFailureBuilder().setIsInProgress(true);
-        CompletableFuture<MailboxResponse> result = startWrite();
+        CompletableFuture<MailboxResponse> result = startWrite(call -> call.isUndoActive = () -> isUndoActive);
         rpc.takeCall(FIRST).response().complete(progress.build());
         tickAt(1);
         assertThat(rpc.sentCalls).isEmpty();
@@ -120,7 +124,7 @@ class ShardRouteTest {
             }
         }
 
-        assertThat(Duration.ofNanos(nowNanos).toSeconds()).isBetween(60L, 65L);
+        assertThat(Duration.ofNanos(nowNanos).toSeconds()).isBetween(minSeconds, maxSeconds);
         assertThat(((UnavailableException) result.exceptionNow()).isOutcomeUnknown())
                 .isFalse();
     }

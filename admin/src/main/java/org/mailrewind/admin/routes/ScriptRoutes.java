@@ -95,6 +95,7 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private JsonNode deleteScript(Request request) throws InterruptedException {
+        request.readFields();
         String name = request.getPathParameter("name");
         return changeScripts(
                 request, "sieve delete", name, MailboxRequest.newBuilder().setDeleteScript(name));

@@ -69,8 +69,8 @@ final class MessageMatcher {
         // A client's next expunge removes a marked message, so it cannot stand for an unmarked one.
         Map<Item, String> markedDigests = new LinkedHashMap<>(storedDigests);
         markedDigests.keySet().removeIf(item -> !item.isMarked());
-        Set<Message> superseded = findSuperseded(sources, storedDigests);
         storedDigests.keySet().removeIf(Item::isMarked);
+        Set<Message> superseded = findSuperseded(sources, storedDigests);
         List<Source> current = sources.stream()
                 .filter(source -> !source.message().origin().isOutdated())
                 .sorted(Comparator.comparing(Source::releasedVariant))

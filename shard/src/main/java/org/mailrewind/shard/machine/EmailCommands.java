@@ -23,6 +23,7 @@ import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
@@ -233,6 +234,7 @@ public final class EmailCommands {
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
         if ((imported == null
                         || canImportAgain(imported.emailId())
+                        || isOnlyMarked(imported.emailId(), request)
                         || hasLostContent(imported.emailId(), request.getImportOptions()))
                 && !isPreviouslyImported(request.getImportOptions())) {
             placed.addUids(
@@ -287,6 +289,17 @@ public final class EmailCommands {
                     .asReadOnlyByteBuffer());
         }
         return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
+    }
+
+    /** Returns whether a client's next expunge removes the email's only message, which {@code request} brings without that mark. */
+    private boolean isOnlyMarked(EmailId emailId, AppendEmail request) {
+        if (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                || Flags.hasAny(request.getFlags(), Flags.DELETED)) {
+            return false;
+        }
+        StoredEmail.Usage usage = mailbox.getEmails().get(emailId).usage();
+        Message message = usage.messageCount() == 1 ? mailbox.getMessage(new MessageId(usage.messageIdXor())) : null;
+        return message != null && Flags.hasAny(message.flags(), Flags.DELETED);
     }
 
     /** An imported email is stored again once no folder holds it. */

@@ -65,15 +65,20 @@ public final class FilterScheduler implements AutoCloseable {
         MailboxCommand runFilters(StepAllowance steps, MemoryBudget.Reservation memory);
     }
 
-    /** What all attempts of one delivery have in common. The state machine detects a change of a script or of the mailbox. */
-    public record DeliveryKey(MailboxId mailbox, String recipient, Object fingerprint, FeatureLevel level) {
-        public static DeliveryKey create(MailboxId mailbox, DeliverEmail deliver, FeatureLevel level) {
-            ByteString fingerprint = IncomingEmail.copyStableFingerprint(deliver);
-            return new DeliveryKey(
-                    mailbox,
-                    deliver.getEnvelope().getRecipient(),
-                    fingerprint.isEmpty() ? new Object() : fingerprint,
-                    level);
+    /**
+     * What the attempts of one delivery have in common if the filters see the same bytes in them. The state machine detects a change of
+     * a script or of the mailbox.
+     *
+     * @param identity the fingerprint, or the request's id for a further copy of an anonymous email, which has none
+     */
+    public record DeliveryKey(MailboxId mailbox, String recipient, Object identity, FeatureLevel level) {
+        public static DeliveryKey create(MailboxId mailbox, MailboxRequest request, FeatureLevel level) {
+            DeliverEmail deliver = request.getDeliver();
+            // The copy keeps the request's buffer from staying in the cache.
+            Object identity = deliver.getFingerprint().isEmpty()
+                    ? (request.hasRequestId() ? request.getRequestId() : new Object())
+                    : ByteString.copyFrom(deliver.getFingerprint().asReadOnlyByteBuffer());
+            return new DeliveryKey(mailbox, deliver.getEnvelope().getRecipient(), identity, level);
         }
     }
 

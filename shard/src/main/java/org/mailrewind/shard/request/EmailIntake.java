@@ -63,7 +63,7 @@ final class EmailIntake {
     private CompletableFuture<MailboxResponse> runAttempt(
             MailboxId id, MailboxRequest request, RequestDeadline deadline, int attemptNumber) {
         FilterScheduler.DeliveryKey key = request.hasDeliver()
-                ? FilterScheduler.DeliveryKey.create(id, request.getDeliver(), replica.getFeatureLevel())
+                ? FilterScheduler.DeliveryKey.create(id, request, replica.getFeatureLevel())
                 : null;
         return (key == null ? prepareCommand(id, request, deadline, null) : prepareDelivery(key, request, deadline))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(makeDamageRetryable(failure)))
@@ -73,6 +73,10 @@ final class EmailIntake {
                     // A replay runs the filters as of the level at the delivery's position.
                     if (key != null && key.level() != replica.getFeatureLevel()) {
                         throw new OverloadedException("the feature level rose while the email was filtered");
+                    }
+                    // A repeat of a discarded email is filtered again, and its verdict can depend on the time.
+                    if (key != null && command.getMailbox().getVerdict().getTargetsCount() == 0) {
+                        resources.filterScheduler.removeResult(key);
                     }
                     return replica.getProposer().submit(command, Proposer.Priority.WRITE, id);
                 })

@@ -62,6 +62,20 @@ class ImportTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"RELEASE_0_4, 1", "RELEASE_0_5, 2"})
+    void aRepeatedImportRestoresAMarkedMessageOnce(FeatureLevel level, int expectedCount) throws IOException {
+        try (TestShard shard = openShard(level)) {
+            MailboxRequest.Builder request = append("INBOX", "a");
+            request.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+            shard.write(request);
+            shard.write(addFlags(select(TestShard.INBOX, UidSet.of(1)), "\\Deleted"));
+            shard.write(request);
+            shard.write(request);
+            assertThat(shard.listMessages("INBOX")).hasSize(expectedCount);
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, false, 1", "true, true, 1", "true, false, 2"})
     void aRepeatedImportRestoresAnEmailWithAPlaceholder(boolean isSalvaged, boolean isIntact, int expectedCount)
             throws IOException {

@@ -133,9 +133,33 @@ final class FilterSchedulerTest {
         }
     }
 
+    /** The stable fingerprint omits fields that a script can test, such as Envelope-to. */
+    @Test
+    void repeatWithOtherBytesHasAnotherKey() {
+        MailboxRequest.Builder request = createRequest(1, "first").toBuilder();
+        request.getDeliverBuilder().getIdentityBuilder().setStableFingerprint(ByteString.copyFromUtf8("stable"));
+        DeliveryKey firstKey = DeliveryKey.create(new MailboxId(1), request.build(), FeatureLevel.LATEST);
+        request.getDeliverBuilder().setFingerprint(ByteString.copyFromUtf8("second"));
+
+        assertThat(DeliveryKey.create(new MailboxId(1), request.build(), FeatureLevel.LATEST))
+                .isNotEqualTo(firstKey);
+    }
+
+    @Test
+    void requestWithoutAFingerprintFindsItsOwnRun() {
+        MailboxRequest.Builder request = createRequest(1, "").toBuilder();
+        request.getRequestIdBuilder().setClient(1).setSequence(1);
+        DeliveryKey key = DeliveryKey.create(new MailboxId(1), request.build(), FeatureLevel.LATEST);
+
+        assertThat(DeliveryKey.create(new MailboxId(1), request.build(), FeatureLevel.LATEST))
+                .isEqualTo(key);
+        request.getRequestIdBuilder().setSequence(2);
+        assertThat(DeliveryKey.create(new MailboxId(1), request.build(), FeatureLevel.LATEST))
+                .isNotEqualTo(key);
+    }
+
     private static DeliveryKey createKey(int mailbox, String fingerprint) {
-        return DeliveryKey.create(
-                new MailboxId(mailbox), createRequest(mailbox, fingerprint).getDeliver(), FeatureLevel.LATEST);
+        return DeliveryKey.create(new MailboxId(mailbox), createRequest(mailbox, fingerprint), FeatureLevel.LATEST);
     }
 
     private static MailboxRequest createRequest(int mailbox, String fingerprint) {
