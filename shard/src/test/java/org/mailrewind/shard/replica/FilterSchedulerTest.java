@@ -66,6 +66,7 @@ final class FilterSchedulerTest {
         assertThat(scheduler.listWarnings()).isEmpty();
         release.complete(null);
         assertThat(runWithRetries(1, "email9")).isEqualTo(RESULT);
+        assertThat(unblockedCount).as("new runs: only that of mailbox 2").hasValue(1);
     }
 
     @Test
