@@ -102,6 +102,13 @@ final class Operator {
         statistics.add("expired undos", repairCount - committedRepairs.size());
     }
 
+    /** Only an undo whose span contains the shard's horizon can hold a mailbox's horizon behind it. */
+    boolean isValidHorizon(long position) {
+        return position == horizonPosition
+                || spansByUndo.values().stream()
+                        .anyMatch(span -> span.start() <= horizonPosition && horizonPosition <= span.end());
+    }
+
     void activateFilter(Filter filter) {
         assignFilterVersion(filter);
         shard.call(ControlRequest.newBuilder().setActivateFilter(activeFilter.toProto()));

@@ -304,6 +304,8 @@ final class Scenario {
             request.setPage(response.getNextPage());
         } while (!request.getPage().isEmpty());
         long horizonPosition = user.mailbox.readHorizonPosition();
+        HISTORY_KEEPS_ORDER.check(
+                operator.isValidHorizon(horizonPosition), () -> "no undo holds the horizon at " + horizonPosition);
         List<String> expected = user.mailbox.model.getHistory().stream()
                 .filter(entry -> entry.position() > horizonPosition)
                 .map(entry -> entry.position() + entry.verb().getName())
