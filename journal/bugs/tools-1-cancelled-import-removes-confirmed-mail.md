@@ -7,7 +7,9 @@
 **Cause.** The second import found them, and logged nothing.
 
 **Fix.** It logs a `SetFlags` without flags, under its own id, for each found message whose import can still be cancelled. That ends rule 13's
-revocation. It also stores and activates equal scripts again.
+revocation.
+
+**What remains.** The script still goes, until the import is repeated. Storing it again marks the active script as a local choice, which later imports then keep.
 
 **Rejected.** Refusing the cancellation while a later import is in force would keep another user's mail readable if the correct source is gone.
 

@@ -106,9 +106,6 @@ public final class ScriptImporter {
             importedFiles.add(file);
         } else if (!scripts.getScript(name).path("source").asText().equals(source)) {
             throw new IOException("the mailbox has a different script named " + name);
-        } else {
-            // The import that stored it may still be cancelled.
-            scripts.putScript(name, source, false);
         }
     }
 
@@ -116,15 +113,11 @@ public final class ScriptImporter {
     private void updateActiveScript(@Nullable Path activeFile) throws IOException, InterruptedException {
         JsonNode listing = scripts.listScripts();
         String currentName = MailboxScripts.findActiveName(listing).orElse("");
-        boolean isUsable = activeFile != null && !errors.containsKey(activeFile);
-        boolean hasLocalChoice = listing.path("has_local_choice").asBoolean();
         if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
-            if (isUsable && !hasLocalChoice) {
-                // The import that activated it may still be cancelled.
-                scripts.activateScript(currentName, true);
-            }
             return;
         }
+        boolean isUsable = activeFile != null && !errors.containsKey(activeFile);
+        boolean hasLocalChoice = listing.path("has_local_choice").asBoolean();
         // An active script that the source lacks may come from the import of another account.
         if (!hasLocalChoice && (currentName.isEmpty() ? isUsable : names.containsValue(currentName))) {
             scripts.activateScript(activeFile != null && isUsable ? getName(activeFile) : "", true);
