@@ -113,6 +113,7 @@ class LargeUndoIT {
         }
 
         void runWrite(String command) throws IOException {
+            boolean wasInterrupted = false;
             for (int attempt = 1; ; attempt++) {
                 imap.sendLine("write " + command);
                 String reply = imap.readUntil(line -> line.startsWith("write ") || line.startsWith("* BYE"))
@@ -124,9 +125,13 @@ class LargeUndoIT {
                     // An interrupted attempt may have applied.
                     assertThat(reply)
                             .as("the response to attempt %d of %s", attempt, command)
-                            .matches(attempt == 1 ? "write OK.*" : "write (OK|NO \\[(ALREADYEXISTS|NONEXISTENT)\\]).*");
+                            .matches(
+                                    wasInterrupted
+                                            ? "write (OK|NO \\[(ALREADYEXISTS|NONEXISTENT)\\]).*"
+                                            : "write OK.*");
                     return;
                 }
+                wasInterrupted = true;
                 imap.close();
                 imap = openInbox(address);
             }
