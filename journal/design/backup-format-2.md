@@ -29,6 +29,9 @@ pauses nest, and some interleavings cannot occur. With one rule removed at a tim
 | The pruner asks a quorum. | 1 |
 | A quorum check follows the manifest; blocks of an unfinished generation stay. | 0, so `PrunerTest` has a case for each. |
 
+Two of 100 seeds found a real bug. A new leader resumed the highest retention clock of any run, which could be a deposed leader's, so instants
+expired early by the time in which the later leaders' clocks had stood still. It now takes the clock of the highest term. Both seeds stay in the test.
+
 ## Why the fault tests missed `backup-complete-before-upload`
 
 The bug claims an instant one upload too early, so it hides at most the last 3 s. The drill required only the writes from before the start of

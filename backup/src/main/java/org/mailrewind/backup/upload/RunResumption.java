@@ -20,7 +20,10 @@ final class RunResumption {
         GroupBackup backup = leader.backup();
         List<String> manifestIds = backup.listManifestIds();
         RunCatalog catalog = backup.readCatalog();
-        catalog.runs().stream().mapToLong(Run::getRetentionClockMs).max().ifPresent(leader.retentionClock()::resumeAt);
+        // A deposed leader's clock has run on, so the highest value would expire its successors' checkpoints early.
+        catalog.runs().stream()
+                .max(Comparator.comparingLong(Run::getTerm).thenComparingLong(Run::getRetentionClockMs))
+                .ifPresent(run -> leader.retentionClock().resumeAt(run.getRetentionClockMs()));
         List<Run> runs = catalog.runs().stream()
                 .map(run -> adoptCheckpoints(backup, catalog, run, manifestIds))
                 .toList();

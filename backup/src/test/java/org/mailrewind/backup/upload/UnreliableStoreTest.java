@@ -67,8 +67,9 @@ final class UnreliableStoreTest {
     private int lateEffectCount;
     private int restoreCount;
 
+    /** In seeds 41 and 85, a deposed leader stores a retention clock that is ahead of its successors'. */
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("backup.seeds", 12));
+        return LongStream.concat(LongStream.range(0, Long.getLong("backup.seeds", 12)), LongStream.of(41, 85));
     }
 
     @ParameterizedTest(name = "seed {0}")
