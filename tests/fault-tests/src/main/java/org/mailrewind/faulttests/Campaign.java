@@ -87,7 +87,6 @@ final class Campaign {
         List<MailboxHistory> mailboxes = mailboxSet.listAll();
         admin.createMailboxes(mailboxes.stream().map(MailboxHistory::address).toList());
         List<Interval> forcedRecoveries = injector == null ? List.of() : injector.getForcedRecoveries();
-        int earlierRecoveryCount = forcedRecoveries.size();
         Round round = new Round(mailboxSet, new Timelines(++generation, new ArrayList<>(), forcedRecoveries));
         JsonNode filter = admin.post("/filters", Map.of("source", EmailKind.buildFilter(generation)));
         admin.post("/snapshots", Map.of("name", name));
@@ -131,10 +130,7 @@ final class Campaign {
             }
             reportViolation(name, workload::stop);
             if (forwarding != null) {
-                reportViolation(
-                        name,
-                        () -> forwarding.checkForwards(
-                                frontends.getFirst(), forcedRecoveries.size() > earlierRecoveryCount));
+                reportViolation(name, () -> forwarding.checkForwards(frontends.getFirst(), forcedRecoveries));
             }
             // Only a stuck undo leaves the deleted mailbox unreadable.
             List<MailboxHistory> readable = mailboxes.stream()

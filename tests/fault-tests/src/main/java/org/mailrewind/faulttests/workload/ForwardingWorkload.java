@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.mailrewind.faulttests.check.Promise;
 import org.mailrewind.faulttests.check.ViolationException;
@@ -20,6 +21,7 @@ import org.mailrewind.faulttests.cluster.AdminClient;
 import org.mailrewind.faulttests.cluster.Frontend;
 import org.mailrewind.faulttests.history.Attempt;
 import org.mailrewind.faulttests.history.EmailKind;
+import org.mailrewind.faulttests.history.Interval;
 import org.mailrewind.faulttests.history.Listing;
 import org.mailrewind.faulttests.history.Outcome;
 
@@ -29,8 +31,11 @@ public final class ForwardingWorkload implements AutoCloseable {
     private static final int REFUSED_MAILBOX_COUNT = 2;
     private static final Duration SENDER_PAUSE = Duration.ofMillis(400);
 
-    /** @param checksumsBySubject of the acknowledged emails that every timeline forwards */
-    private record Forwarder(String address, boolean isRefused, Map<String, Long> checksumsBySubject) {}
+    private record Forward(long checksum, long startNanos) {}
+
+    /** @param forwardsBySubject the acknowledged emails that every timeline forwards */
+    private record Forwarder(
+            String address, boolean isRefused, long initialUidValidity, Map<String, Forward> forwardsBySubject) {}
 
     private final AdminClient admin;
     private final RecordingRelay relay;
@@ -50,8 +55,13 @@ public final class ForwardingWorkload implements AutoCloseable {
                 .toList();
         admin.createMailboxes(addresses);
         for (String address : addresses) {
-            Forwarder forwarder =
-                    new Forwarder(address, forwarders.size() >= ACCEPTED_MAILBOX_COUNT, new ConcurrentHashMap<>());
+            AtomicLong uidValidity = new AtomicLong();
+            Waits.waitUntil("a read of " + address, () -> {
+                uidValidity.set(listInbox(frontends.getFirst(), address).uidValidity());
+                return true;
+            });
+            Forwarder forwarder = new Forwarder(
+                    address, forwarders.size() >= ACCEPTED_MAILBOX_COUNT, uidValidity.get(), new ConcurrentHashMap<>());
             forwarders.add(forwarder);
             String target = forwarder.isRefused() ? RecordingRelay.UNKNOWN_RECIPIENT : "home@example.org";
             admin.put(
@@ -65,22 +75,20 @@ public final class ForwardingWorkload implements AutoCloseable {
      * Stops the senders, and throws {@link ViolationException} if a forward is missing, damaged or repeated, or if INBOX does
      * not have a refused one exactly once.
      *
-     * @param hasForcedRecovery whether a forced recovery may have ended queued forwards, which must then be in INBOX
+     * @param forcedRecoveries only these may end a queued forward, which must then be in INBOX
      */
-    public void checkForwards(Frontend frontend, boolean hasForcedRecovery) {
+    public void checkForwards(Frontend frontend, List<Interval> forcedRecoveries) {
         isStopping = true;
         senders.forEach(Waits::awaitTask);
         for (Forwarder forwarder : forwarders) {
             Waits.waitUntil(
                     Promise.FORWARDED_ONCE,
-                    "the " + forwarder.checksumsBySubject().size() + " forwards of " + forwarder.address()
+                    "the " + forwarder.forwardsBySubject().size() + " forwards of " + forwarder.address()
                             + " to be intact at the relay, or once in INBOX if they were not to be sent",
-                    () -> hasAllForwards(
-                            forwarder,
-                            forwarder.isRefused() || hasForcedRecovery ? listInbox(frontend, forwarder) : List.of()));
+                    () -> hasAllForwards(forwarder, listInbox(frontend, forwarder.address()), forcedRecoveries));
         }
         if (forwarders.stream()
-                        .filter(forwarder -> !forwarder.checksumsBySubject().isEmpty())
+                        .filter(forwarder -> !forwarder.forwardsBySubject().isEmpty())
                         .map(Forwarder::isRefused)
                         .distinct()
                         .count()
@@ -94,17 +102,25 @@ public final class ForwardingWorkload implements AutoCloseable {
         }
     }
 
-    private boolean hasAllForwards(Forwarder forwarder, List<String> inboxSubjects) {
-        return forwarder.checksumsBySubject().entrySet().stream()
-                .allMatch(email -> email.getValue().equals(relay.checksumsBySubject.get(email.getKey()))
-                        || Collections.frequency(inboxSubjects, email.getKey()) == 1);
+    /** A recovery ends only earlier deliveries' forwards, and only on a shard that may have lost entries, which renews UIDVALIDITY. */
+    private boolean hasAllForwards(Forwarder forwarder, Listing inbox, List<Interval> forcedRecoveries) {
+        List<String> subjects =
+                inbox.messages().stream().map(Listing.Message::subject).toList();
+        boolean hasLossyGap = inbox.uidValidity() != forwarder.initialUidValidity();
+        return forwarder.forwardsBySubject().entrySet().stream().allMatch(email -> {
+            Forward forward = email.getValue();
+            boolean mayBeUnsent = forwarder.isRefused()
+                    || (hasLossyGap
+                            && forcedRecoveries.stream()
+                                    .anyMatch(recovery -> forward.startNanos() < recovery.endNanos()));
+            return Long.valueOf(forward.checksum()).equals(relay.checksumsBySubject.get(email.getKey()))
+                    || (mayBeUnsent && Collections.frequency(subjects, email.getKey()) == 1);
+        });
     }
 
-    private static List<String> listInbox(Frontend frontend, Forwarder forwarder) throws IOException {
-        try (ImapClient session = new ImapClient(frontend, forwarder.address(), null)) {
-            return session.listFolder("INBOX", true, false, true).messages().stream()
-                    .map(Listing.Message::subject)
-                    .toList();
+    private static Listing listInbox(Frontend frontend, String address) throws IOException {
+        try (ImapClient session = new ImapClient(frontend, address, null)) {
+            return session.listFolder("INBOX", true, false, true);
         }
     }
 
@@ -127,7 +143,13 @@ public final class ForwardingWorkload implements AutoCloseable {
             Attempt attempt = SmtpClient.send(
                     frontends.get(random.nextInt(frontends.size())), random.nextBoolean(), address, email);
             if (attempt.outcome() == Outcome.ACKNOWLEDGED && email.kind() == EmailKind.STABLE) {
-                forwarder.checksumsBySubject().put(email.subject(), TestEmail.computeChecksum(email.body()));
+                forwarder
+                        .forwardsBySubject()
+                        .put(
+                                email.subject(),
+                                new Forward(
+                                        TestEmail.computeChecksum(email.body()),
+                                        attempt.interval().startNanos()));
             }
             Waits.sleep(SENDER_PAUSE);
         }
