@@ -6,6 +6,7 @@ Each patch applies to the commit that it or its entry names.
 ## Design
 
 - [An atomic COPY (B3, cycle-1, cycle-4)](design/atomic-copy.md)
+- [Backup format 2: safe against late requests](design/backup-format-2.md)
 - [Baseline](design/baseline.md)
 - [Verifying every mailbox of a benchmark under live traffic](design/benchmark-verification.md)
 - [Bodies in segment files](design/body-segments.md)
@@ -36,6 +37,7 @@ Each patch applies to the commit that it or its entry names.
 - [Raising the feature level](design/feature-level.md)
 - [Figures of release 0.1.0](design/figures-0.1.0.md)
 - [Figures of release 0.2.0](design/figures-0.2.0.md)
+- [Memory and threads for filters](design/filter-resources.md)
 - [Five nodes, for release 0.4.0](design/five-nodes-0.4.0.md)
 - [The full size and 120 nodes, for release 0.2.0](design/full-size-0.2.0.md)
 - [The full size, for release 0.4.0](design/full-size-0.4.0.md)
@@ -48,10 +50,12 @@ Each patch applies to the commit that it or its entry names.
 - [Commands on a large mailbox, and the start of a command](design/large-mailbox-commands.md)
 - [Cutting over a very large or very busy mailbox](design/large-mailbox.md)
 - [Numbers reserved for feature level 4](design/level-4-numbers.md)
+- [Feature level 5: reserved numbers, and what a gap ends](design/level-5-numbers.md)
 - [Duplicates that the undo rules accept](design/listed-duplicates.md)
 - [The local cluster launcher](design/local-cluster.md)
 - [Ending sessions when a password changes](design/login-epoch.md)
 - [Logins after a front-end fails](design/login-proofs.md)
+- [A retention horizon for each mailbox](design/mailbox-horizons.md)
 - [Mail to many recipients](design/many-recipients.md)
 - [Marking a large folder read](design/mark-all-read.md)
 - [Native memory that RocksDB has freed](design/native-memory.md)
@@ -93,6 +97,7 @@ Each patch applies to the commit that it or its entry names.
 - [A notice is stored as records](design/stored-notice.md)
 - [Replay keeps only the divergence](design/streaming-replay.md)
 - [BODYSTRUCTURE, part fetches, downloads and imports](design/structure-cache.md)
+- [Leads and gaps in the checks, during the work on 0.5.0](design/testers-leads-0.5.0.md)
 - [A text index for body rules](design/text-index.md)
 - [One leader thread and one pacer](design/undo-pacer.md)
 - [Checking undo against an independent model](design/undo-reference-model.md)
@@ -106,6 +111,7 @@ Each patch applies to the commit that it or its entry names.
 - [Checking the upgrade to 0.4.0](design/upgrade-check-0.4.0.md)
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
 - [The language of users' scripts, and ManageSieve](design/user-script-language.md)
+- [Where the time goes at full size, in release 0.4.0](design/where-the-time-goes-0.4.0.md)
 - [Writing rows behind (not merged)](design/write-behind.md)
 
 ## Bugs
@@ -119,17 +125,20 @@ Each patch applies to the commit that it or its entry names.
 - [B6: a notice could omit records](bugs/B6-limits-of-notices.md)
 - [STORE of an expunged message returns no FETCH response (B7)](bugs/B7-store-of-an-expunged-message.md)
 - [B8, core-4 and H14: what the retention budget drops, and what escapes it](bugs/B8-core-4-H14-retention-budget.md)
+- [B8: one user's deletions shrank every mailbox's undo window to a minute](bugs/B8-one-mailbox-shrinks-every-window.md)
 - [Pages of the manual contradicted each other (B9)](bugs/B9-pages-that-contradict-each-other.md)
 - [C10, C11 and C13: gaps in the checks of replication](bugs/C10-C11-C13-gaps-in-the-checks-of-replication.md)
 - [The seeds of UndoPropertyTest did not reproduce (C3)](bugs/C3-property-test-seeds-do-not-reproduce.md)
 - [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
 - [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
+- [H10 in part, and adopted-hang: two intact replicas, or one survivor, cannot continue](bugs/H10-demoted-replica-and-sole-voter.md)
 - [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
 - [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
 - [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
 - [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
 - [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
 - [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
+- [H14: undos of one mailbox held the history of its whole shard](bugs/H14-small-undos-hold-the-shard.md)
 - [A dead node blocked an upgrade, and a revoked session ran on during one (H16, S7)](bugs/H16-S7-upgrade-leftovers.md)
 - [H17: a disk that only reads slowly keeps its leaderships](bugs/H17-slow-reads.md)
 - [H18: a search in an email that is all header ended a front-end](bugs/H18-search-in-a-huge-header.md)
@@ -148,7 +157,9 @@ Each patch applies to the commit that it or its entry names.
 - [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
 - [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
 - [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
+- [Writes to retired UIDs got OK without effect (L9, expired-uid)](bugs/L9-expired-uid-writes-without-effect.md)
 - [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
+- [S2: one client tries another password on each of many logins](bugs/S2-guesses-on-many-logins.md)
 - [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
 - [S6: a sender could give mail the header field of an undo notice](bugs/S6-sender-imitates-notice.md)
 - [Limits of erasure and of damage detection that stay open (S8, W11, W18)](bugs/S8-W11-W18-open-limits-of-storage.md)
@@ -177,6 +188,8 @@ Each patch applies to the commit that it or its entry names.
 - [A leader change ended the pause of an adopted commit (adopt-4)](bugs/adopt-4-leader-change-ends-pause.md)
 - [Refusals of a filter and of add-node were not stored under their key (adopt-5)](bugs/adopt-5-refusals-are-not-stored.md)
 - [Status showed port 0 for an absent listener (adopt-6)](bugs/adopt-6-status-shows-port-0.md)
+- [assumptions-5, -6, -7, lead 4: real S3 servers, and transient errors in a restore](bugs/assumptions-5-6-7-s3-servers.md)
+- [assumptions-8: `include :once` ran the active script again](bugs/assumptions-8-include-once.md)
 - [A restore picked the wrong files of deleted mail (backup-1, backup-2)](bugs/backup-1-2-restore-picks-wrong-files.md)
 - [An import that was repeated after the upgrade duplicated moved mail (backup-3)](bugs/backup-3-import-rerun-after-upgrade.md)
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
@@ -194,6 +207,12 @@ Each patch applies to the commit that it or its entry names.
 - [Cancelling an upload lost the discarded email that it duplicated](bugs/cancelled-upload-of-discarded-mail.md)
 - [`CertificateExpiring` looked only at the leaf certificate](bugs/certificate-expiry-ignores-chain.md)
 - [The fault checker ignored an expunge of a current UID](bugs/checker-expunge-after-two-cutovers.md)
+- [client-1: cancelling a RENAME or DELETE changes the folder's UIDVALIDITY (open)](bugs/client-1-cancelled-rename-changes-uidvalidity.md)
+- [A session showed a folder that an undo had created again as empty (client-2)](bugs/client-2-replaced-folder-stays-empty.md)
+- [client-3, relay-2 and client-4: the socketmap's answer differed from that of RCPT](bugs/client-3-4-socketmap-differs-from-rcpt.md)
+- [client-5: an invalid header name refused a user's whole script](bugs/client-5-invalid-header-name.md)
+- [client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized (open)](bugs/client-6-7-unannounced-messages-and-folder-names.md)
+- [client-8: a failed script tracked its `duplicate` id](bugs/client-8-failed-script-tracks-id.md)
 - [With a full spool disk, reads of a large email closed the connection (clients-5)](bugs/clients-5-full-spool-closes-reads.md)
 - [clients-6: BODYSTRUCTURE of one email froze IMAP for other users](bugs/clients-6-mime-scan-stalls-frontend.md)
 - [A confirmation at the terminal committed after a filter change](bugs/commit-prompt-ignores-filter-change.md)
@@ -209,6 +228,7 @@ Each patch applies to the commit that it or its entry names.
 - [A deleted copy of a cancelled copy returns beside the original (cycle-2, open)](bugs/cycle-2-copy-of-cancelled-copy.md)
 - [An expunged stale copy returns beside a copy that the undo kept (cycle-3, open)](bugs/cycle-3-stale-copy-beside-kept-copy.md)
 - [A paged COPY drops `\Deleted` from a live message's copy (cycle-4, open)](bugs/cycle-4-copy-drops-deleted-flag.md)
+- [damage-1 to damage-5: the automatic placeholder destroys recoverable bytes](bugs/damage-1-to-4-placeholders.md)
 - [A returned shard committed its earlier replay](bugs/degraded-1-returned-shard-commits-earlier-replay.md)
 - [A returned shard reclaimed the history of an open undo](bugs/degraded-2-returned-shard-reclaims-open-undo.md)
 - [delivery-1, delivery-2: a regex key with U+1C80 never finished compiling](bugs/delivery-1-delivery-2-regex-case-folding.md)
@@ -247,6 +267,7 @@ Each patch applies to the commit that it or its entry names.
 - [fence-2: a regex that hangs release 0.2.0 could be activated during the upgrade](bugs/fence-2-regex-before-the-rise.md)
 - [fence-3: `force-recover` passes over a database whose Raft directory is lost](bugs/fence-3-state-without-term.md)
 - [A follow-up notice said "moved from Bin to Bin"](bugs/follow-up-moved-to-the-same-folder.md)
+- [followup-1 to -6: gaps in the fixes of imports and slow filters](bugs/followup-1-to-6-gaps-of-later-fixes.md)
 - [Holes in the fix of recoveries (gaps-1, gaps-3 to gaps-7)](bugs/gaps-1-3-4-5-6-7-side-effects-of-history-gaps.md)
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
@@ -257,6 +278,7 @@ Each patch applies to the commit that it or its entry names.
 - [FETCH BODY[] ended with BYE while a cutover refused writes (history-3)](bugs/history-3-body-fetch-during-cutover.md)
 - [history-4, delivery-19, races-10: identical anonymous emails were lost, misfiled or stored twice](bugs/history-4-delivery-19-races-10-anonymous-mail.md)
 - [The history checker reported mail that its user had moved again](bugs/history-checker-ignores-second-move.md)
+- [horizon-1 to -4, -6 and -7: gaps in the first version of the mailbox horizons](bugs/horizon-1-to-7-gaps-of-the-mailbox-horizons.md)
 - [`--until` omitted the verb at its time (host-4)](bugs/host-4-until-omits-its-time.md)
 - [An import omitted filter scripts and ACLs silently (host-5)](bugs/host-5-import-omits-scripts.md)
 - [Commands succeeded with an unexpected effect (host-6, host-9, web-1)](bugs/host-6-9-unexpected-success.md)
@@ -276,7 +298,9 @@ Each patch applies to the commit that it or its entry names.
 - [An import lost the subscription of a folder named " "](bugs/import-loses-blank-subscription.md)
 - [An earlier notice kept the subjects of a cancelled import](bugs/import-notice.md)
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
+- [Four results of the rules that had become limits (keeps-less, first-home, lost-intent, undo-order)](bugs/keeps-less-first-home-lost-intent-undo-order.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
+- [`mailbox restore` ignored the repairs in force (ledger-4, rewind-3, -4, -7, restore-one, web-16, web-23, tools-7, stress-11, lead 10)](bugs/ledger-4-restore-ignores-repairs.md)
 - [limits-1, limits-9, limits-3, limits-4, H7: parsers used more memory than was reserved](bugs/limits-1-limits-9-limits-3-limits-4-H7-parser-memory.md)
 - [limits-10, H5, limits-11: large cutovers ended nodes or could not commit](bugs/limits-10-H5-limits-11-large-cutovers.md)
 - [Four searches froze a front-end (limits-12)](bugs/limits-12-header-search-never-yields.md)
@@ -298,6 +322,7 @@ Each patch applies to the commit that it or its entry names.
 - [`cluster add-node --zone` was acknowledged without effect (manual-5)](bugs/manual-5-added-zone-is-reverted.md)
 - [A node that was added by another address got no replica (manual-6)](bugs/manual-6-added-address-is-not-advertised.md)
 - [Two replicas that stop just after their group's creation count as emptied (marker-1)](bugs/marker-1-stop-precedes-tick.md)
+- [meter-1 to meter-5: gaps in the first fixes of slow filters](bugs/meter-1-5-gaps-in-the-filter-limits.md)
 - [Two UIDs of one message in different requests (model-1, proof-1)](bugs/model-1-ranges-beyond-one-request.md)
 - [A retired UID shadowed the same message's live UID (model-1)](bugs/model-1-retired-uid-shadows-live-uid.md)
 - [A group's unprotected message, and two faults of retired UIDs (model-1 to model-4)](bugs/model-1-to-4-groups-and-retired-uids.md)
@@ -325,6 +350,15 @@ Each patch applies to the commit that it or its entry names.
 - [An export accepted another mailbox's directory (ops-4)](bugs/ops-4-export-mixes-mailboxes.md)
 - [The leader's log omitted audit entries (ops-5)](bugs/ops-5-node-log-omits-audit-entries.md)
 - [Two alerts missed what preceded the first scrape (ops-6)](bugs/ops-6-alert-misses-first-scrape.md)
+- [outbox-1, ledger-2: a hijacker's replies were sent after the undo](bugs/outbox-1-replies-compared-without-content.md)
+- [outbox-11: after a repair, a user with 64 scripts could replace none](bugs/outbox-11-repair-blocks-script-edits.md)
+- [outbox-2, outbox-5, ledger-1, ledger-3, restore-outbox: unsent mail reached INBOX on the wrong timelines](bugs/outbox-2-5-unsent-mail-ignores-timeline.md)
+- [outbox-3, lead 12: a deleted mailbox kept forwarding](bugs/outbox-3-deleted-mailbox-keeps-forwarding.md)
+- [outbox-4, outbox-12: a revert used the wrong script](bugs/outbox-4-12-revert-of-user-filter.md)
+- [A repair discarded mail on rescored fields, or on damaged bytes (outbox-6, L5)](bugs/outbox-6-L5-unfounded-discards.md)
+- [outbox-8, outbox-10, lead 13, assumptions-2, assumptions-4, plain-relay: the SMTP client departed from the RFCs](bugs/outbox-8-10-smtp-client.md)
+- [outbox-9, assumptions-3, assumptions-9: a user's script gave the wrong result](bugs/outbox-9-assumptions-3-9-script-results.md)
+- [oversized and omitted-shard: history expired before it was repaired](bugs/oversized-omitted-shard-history-expires.md)
 - [A paged COPY that meets a deleted folder or a full disk](bugs/paged-copy-deleted-folders-and-full-disks.md)
 - [A COPY of at most 500 messages stayed partial after a short outage (pages-1)](bugs/pages-1-short-copy-is-partial.md)
 - [Defects of the paging and forwarding fixes (paging-1 to paging-6)](bugs/paging-1-to-6-review-of-the-imap-fixes.md)
@@ -346,26 +380,37 @@ Each patch applies to the commit that it or its entry names.
 - [BODYSTRUCTURE of a nested email stalled a front-end (protocols-5)](bugs/protocols-5-nested-line-counts.md)
 - [protocols-6: small emails to many recipients ended a front-end during an outage](bugs/protocols-6-inline-copies.md)
 - [The filter's memory limit refused too much, and without a reply (protocols-8, protocols-9)](bugs/protocols-8-9-filter-memory.md)
+- [quorum-1 and quorum-7: leadership goes to a node that cannot serve](bugs/quorum-1-quorum-7-hand-overs.md)
+- [quorum-2, quorum-8, record-6 and H3: failure is judged by heartbeats and constants](bugs/quorum-2-quorum-8-H3-failure-detection.md)
+- [quorum-3, assumptions-1, stress-12: one user or shard delayed all outgoing mail](bugs/quorum-3-one-user-delays-outgoing-mail.md)
+- [quorum-5, quorum-9, relay-heartbeat and full-5: one cut link misleads the cluster](bugs/quorum-5-quorum-9-cut-links.md)
+- [quorum-6, record-4: kept data omitted or misfiled mail](bugs/quorum-6-record-4-kept-data-omits-mail.md)
 - [quota-1: a retry got 452 from the mailbox that it had filled](bugs/quota-1-retry-refused-by-its-own-copy.md)
 - [Each page of a command found its folder by name again (races-1, races-5)](bugs/races-1-races-5-pages-follow-a-name.md)
 - [A long follow-up notice was lost with a mailbox deletion that was cancelled (races-11)](bugs/races-11-follow-up-lost-with-mailbox.md)
 - [One SEARCH answered from both sides of a cutover (races-6)](bugs/races-6-search-mixes-timelines.md)
+- [Results that stay, because their fixes lose mail (read-returns, import-repeat, duplicate-1), and full-6](bugs/read-returns-import-repeat-fixes-that-lose-mail.md)
 - [A fast clock at a recovery emptied later undos (rebuild-1)](bugs/rebuild-1-fast-clock-at-recovery.md)
 - [Two emptied nodes of 0.2.0 elected a stale replica (rebuild-2)](bugs/rebuild-2-emptied-old-nodes.md)
 - [A coordinator leader of 0.2.0 ended the skipping of lost numbers (rebuild-3)](bugs/rebuild-3-old-coordinator-leader.md)
 - [An undo to an adopted filter cannot cancel a later operation (rebuild-4)](bugs/rebuild-4-adopted-filter-refuses-operation.md)
 - [recheck-1, -2 and -3: wrong answers that later fixes introduced](bugs/recheck-1-2-3-side-effects-of-later-fixes.md)
 - [An adopted commit omitted a recovered shard (record-1)](bugs/record-1-adopted-commit-omits-shard.md)
+- [A repeated `--user-filter` commit installed no script (record-1)](bugs/record-1-repeated-commit-installs-no-script.md)
 - [A clock dispute outlasted the node with the wrong clock (record-2)](bugs/record-2-dispute-outlasts-wrong-clock.md)
 - [An adopted commit had the report of a replaced repair (record-3)](bugs/record-3-adopted-commit-report.md)
 - [A purge that the coordinator lost could not be cancelled (record-4)](bugs/record-4-lost-purge.md)
 - [An adopted commit cancelled later writes (record-5)](bugs/record-5-adopted-commit-cancels-later-writes.md)
 - [The feature level rose past a running front-end of the old release (record-6)](bugs/record-6-level-rises-past-running-frontend.md)
+- [record-7: an import reactivated a hijacker's forward](bugs/record-7-import-reactivates-cancelled-script.md)
 - [recovery-1: re-created replicas elect an outdated node](bugs/recovery-1-recreated-replicas.md)
 - [recovery-5 and storage-7: nearly full disks stopped reads](bugs/recovery-5-storage-7-full-disks.md)
 - [A reinstated notice lost `$UndoNotice`](bugs/reinstated-notice-loses-keyword.md)
+- [relay-1: a relay's connection limit cut a node to 10 emails per second](bugs/relay-1-connection-limit-stalls-outbox.md)
+- [relay-3, relay-4: an undo returned a refused forward that the user had deleted](bugs/relay-3-4-fallback-message-differs-by-timeline.md)
 - [A retry of an adopted commit blocked all undos (replay-1)](bugs/replay-1-retried-adopted-commit.md)
 - [Misfiled mail was lost or doubled around its pending return (replay-2 to replay-7)](bugs/replay-2-to-7-pending-returns.md)
+- [Each flag write visited every copy of its email (replay-family, guard-2)](bugs/replay-family-guard-2-flag-writes.md)
 - [replication-1 and recovery-4: a restored sole voter asks nobody](bugs/replication-1-recovery-4-restored-sole-voter.md)
 - [replication-10: discovery fails once the initial nodes are replaced](bugs/replication-10-retired-seeds.md)
 - [replication-11, recovery-6 and L4: one history overwrites another](bugs/replication-11-recovery-6-L4-conflicting-histories.md)
@@ -377,6 +422,8 @@ Each patch applies to the commit that it or its entry names.
 - [replication-7 and recovery-10: a node that cannot serve reports ready](bugs/replication-7-recovery-10-false-readiness.md)
 - [replication-8 and recovery-8: a leader change during an install starts a loop](bugs/replication-8-recovery-8-install-loop.md)
 - [A mailbox's report omitted scripts and outgoing mail](bugs/report-omits-scripts.md)
+- [reports-1, reports-2, reports-3, assumptions-13: mailboxes and subjects were handled by patterns](bugs/reports-1-3-addresses-by-pattern.md)
+- [reports-6, -7, -8: ordinary backup settings were refused, or ended with a stack trace](bugs/reports-6-7-8-backup-settings.md)
 - [A rescan logged text of an email's header](bugs/rescan-logs-header-text.md)
 - [A rescore gave other scores than a scan](bugs/rescore-differs-from-scan.md)
 - [restart-1: a disk that filled while another voter was demoted stopped the shard](bugs/restart-1-full-voter-blocks-promotion.md)
@@ -386,6 +433,9 @@ Each patch applies to the commit that it or its entry names.
 - [A restore gave identical emails the wrong dates](bugs/restore-swaps-dates-of-identical-emails.md)
 - [A retry got 452 from the mailbox that its first attempt had filled](bugs/retry-refused-by-its-own-copy.md)
 - [A revert took returned mail that the user had seen](bugs/returned-mail-is-not-shown-again.md)
+- [A family depended on what one replay had read (rewind-1, -2, -5, -6, edition-live, same-second)](bugs/rewind-1-2-5-6-families-depend-on-the-replay.md)
+- [An undo removed mail that the user had read, because another edition existed (rewind-8)](bugs/rewind-8-shown-bytes-are-removed.md)
+- [Four faults in the first fixes of restores, imports and discards (rules-1 to rules-4)](bugs/rules-1-to-4-timeline-of-restores-and-earlier-undos.md)
 - [rules-1 to rules-5: gaps and regressions in the first fixes of rules version 3](bugs/rules-1-to-5-gaps-of-version-3.md)
 - [Returning nodes brought a higher topology epoch (runbook-1)](bugs/runbook-1-returning-topology.md)
 - [Discarded replicas erased mail that the survivor lacked (runbook-2, runbook-3)](bugs/runbook-2-3-kept-mail-is-guessed.md)
@@ -406,9 +456,11 @@ Each patch applies to the commit that it or its entry names.
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
+- [shared-damage and record-2: one damaged email stops its shard](bugs/shared-damage-placeholder.md)
 - [Repeated `DAMAGED_BODIES` faults destroy every copy of a body, and its shard stops](bugs/shared-damage.md)
 - [`sieve get` escaped line breaks (sieve-1)](bugs/sieve-get-escaped-line-breaks.md)
 - [snapshot-1, L3, L4 and replication-1: further evidence of a restore](bugs/snapshot-1-L3-L4-further-evidence-of-a-restore.md)
+- [snapshot-1: a process that resumes from a memory snapshot](bugs/snapshot-1-resumed-process.md)
 - [space-1, space-2 and space-3: the retention budget and an operator's purges and deletions](bugs/space-1-2-3-retention-budget-and-operations.md)
 - [spamtest-1: a score of 16 of 20 counted as 100%](bugs/spamtest-1-asterisks-ignore-threshold.md)
 - [spool-1: over SMTP, a nearly full mailbox kept an email's other recipients deferred](bugs/spool-1-full-mailbox-defers-others.md)
@@ -416,17 +468,31 @@ Each patch applies to the commit that it or its entry names.
 - [Two fixes for large headers went too far (spool-3, spool-4)](bugs/spool-3-4-large-headers.md)
 - [A stage never caught up with its mailbox's writes](bugs/stage-never-catches-up.md)
 - [Requests and replays beside a stage](bugs/stages-1-2-3-neighbours-of-a-stage.md)
+- [stale-password: a lossy recovery silently reopens accounts](bugs/stale-password.md)
 - [A stale upload ended a guard](bugs/stale-upload-ends-guard.md)
 - [storage-1: the horizon passed an open undo's rewind time](bugs/storage-1-horizon-passes-open-undo.md)
 - [A checkpoint certified damaged bytes (storage-2 to -5, recovery-2, recovery-3)](bugs/storage-2-3-4-5-recovery-2-3-checkpoint-certifies-damage.md)
 - [A compaction exhausted a low disk (storage-6)](bugs/storage-6-compaction-exhausts-disk.md)
 - [A repeated email outlived the erasure bound (storage-8)](bugs/storage-8-unused-upload-outlives-erasure.md)
+- [store-1 to store-6: the first version of backup format 2](bugs/store-1-to-6-backup-format-2.md)
 - [A script that release 0.2.0 had stored no longer compiled](bugs/stored-regex-depth.md)
+- [stress-1, stress-5, stress-9, lead 14: compiled filters ended storage nodes](bugs/stress-1-5-9-compiled-filters.md)
+- [stress-2, stress-3: parts of a script's run were not metered](bugs/stress-2-3-unmetered-runs.md)
+- [stress-3, stress-4, stress-7, slow-filter: slow scripts delayed everyone, and their own mail for ever](bugs/stress-3-4-7-slow-scripts.md)
+- [stress-6, record-5: a low disk stopped the backup, and a full one stopped reads](bugs/stress-6-record-5-low-disk-checkpoints.md)
+- [stress-8: replaced scripts escaped the retention budget](bugs/stress-8-filter-rows-escape-budget.md)
 - [sync-1: data that only the page cache holds passes for durable](bugs/sync-1-page-cache-after-failed-sync.md)
+- [Cancelling an import removed what a later import had confirmed (tools-1)](bugs/tools-1-cancelled-import-removes-confirmed-mail.md)
 - [tools-1: a node under another spelling of its address deletes its replicas](bugs/tools-1-changed-address.md)
+- [tools-10, tools-11 and tools-12: a forged notice mark, a visible script and ignored parameters](bugs/tools-10-11-12-admin-input-and-access.md)
+- [An undo stopped an import too early, and could not stop a purge (tools-6, tools-2)](bugs/tools-2-6-stopping-an-operation.md)
 - [tools-2: the disk of an earlier installation passes for current](bugs/tools-2-earlier-installation.md)
+- [tools-3, tools-4: a restore repeated a purge, and missed a mailbox's other spelling](bugs/tools-3-4-restore-repeats-operation.md)
 - [An import gave folders wrong names (tools-4, tools-6)](bugs/tools-4-6-import-misnames-folders.md)
+- [tools-5: an export during a move by COPY held only the source, marked `\Deleted`](bugs/tools-5-export-has-later-flags.md)
 - [The admin API ignored some bodies, and `set-password` changed its input](bugs/tools-7-8-unchecked-input.md)
+- [tools-8: a deleted mailbox's aliases deliver to the next owner of its address (open)](bugs/tools-8-aliases-outlive-their-mailbox.md)
+- [tools-9: with a stopped shard, an undo refuses snapshots, some cancellations and `--skip` (open)](bugs/tools-9-stopped-shard-blocks-undo-options.md)
 - [A returning coordinator deleted a recovered shard (topology-1)](bugs/topology-1-returning-coordinator.md)
 - [Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)](bugs/trash-1-to-6-return-folders.md)
 - [undo-1, delivery-4: a repeat was replayed with the first transaction's header](bugs/undo-1-delivery-4-repeat-header.md)
@@ -439,6 +505,14 @@ Each patch applies to the commit that it or its entry names.
 - [undo-9: a rescued message ended twice in INBOX](bugs/undo-9-rescued-message-duplicated.md)
 - [`UndoCyclesIT` failed now and then after pending returns](bugs/undo-cycles-test-lacks-returns.md)
 - [upgrade-1: values of level 4 reached replicas of 0.3.0](bugs/upgrade-1-level-4-values-in-old-logs.md)
+- [upload-time, B2, stage-bye, leads 7 and 8: writes during an undo miss P6](bugs/upload-time-stage-bye-write-deadline.md)
+- [vault-1, stress-10: a hung backup directory disabled the admin ports, and then mail](bugs/vault-1-hung-backup-directory.md)
+- [vault-2, vault-8, lead 15, record-3: the backup stopped for good, or without a warning](bugs/vault-2-8-record-3-stopped-backup.md)
+- [vault-3, vault-4, vault-10, reports-5: one bad object cost more than its own instants](bugs/vault-3-4-10-lost-backup-objects.md)
+- [vault-5, backup-block: a late write or deletion lost a confirmed backup](bugs/vault-5-backup-block-late-requests.md)
+- [vault-6, forward-twice: a restore or a lossy recovery repeated forwards](bugs/vault-6-gap-repeats-forwards.md)
+- [vault-7: a backup of a quiet shard restored to replicas that never served](bugs/vault-7-restored-quiet-shard.md)
+- [A gap shortened the stages that were committed after it (vault-9, quorum-4)](bugs/vault-9-quorum-4-gap-shortens-later-stages.md)
 - [The refusal of web-1 was too wide](bugs/web-1-refusal-was-too-wide.md)
 - [The console misreported repairs (web-1 to web-9)](bugs/web-1-to-9-console.md)
 - [A cutover left a large COPY partial (wire-1)](bugs/wire-1-cutover-interrupts-copy.md)
@@ -448,6 +522,7 @@ Each patch applies to the commit that it or its entry names.
 - [A password that is not UTF-8 was rejected (wire-5)](bugs/wire-5-password-is-not-utf8.md)
 - [wire-6, wire-7: two valid IMAP commands were refused](bugs/wire-6-7-valid-commands-are-refused.md)
 - [SIGTERM dropped a running request of the admin API (wire-8)](bugs/wire-8-sigterm-drops-admin-request.md)
+- [witness-drop: a returning replica erases the last copy of acknowledged mail](bugs/witness-drop.md)
 
 ## Patches
 

@@ -1,0 +1,62 @@
+# Leads and gaps in the checks, during the work on 0.5.0
+
+Eleven independent testers (models) reported these besides their finds. A lead was read in the code, unless it says "seen". None has a script.
+
+## Fixes that no independent tester has tried
+
+The fixes of the finds leader-1 to -3, rules-1 to -4, store-1 to -5, relay-1 to -4, damage-1 to -4 and followup-1 to -6, and those of tools-1, tools-2, tools-6,
+client-2, guard-2 and record-1. Of the 42 finds in fixes, many were regressions, and several of those lost mail. Expect more of them here.
+
+## Tests that changed, or were never seen to fail
+
+| Test | Concern |
+| --- | --- |
+| Model example "cancelled import of own mail, listed" | It keeps less than in 0.4.0, on purpose (rewind-2). |
+| `check_cancellation` | It allows an intruder's altered upload in Junk if a client fetched it. |
+| The invariants' exemption for revoked imports | It was widened after seed 60 failed, and nobody else has reviewed that. |
+| `UndoPropertyTest` | It does not bound a mailbox's horizon inside an undo's span. At seed -14 the horizon was 0 and the span began at 25, which is not explained. |
+| `LargeUndoIT` | It still repeats a refused write up to 15 times, as in 0.4.0. Earlier it allowed none. |
+| Four scripts of the retention budget | They do not check that a window shrank. |
+| `CostlyScriptTest`, two tests of `FilterSchedulerTest`, and the Java tests of horizon-1 to -7, followup-1 to -5 and relay-2 | Not seen to fail without their fixes. The bugs' scripts were. |
+| Fault campaigns | None has passed since the changes to leadership. `DROP_LARGE_PACKETS`, `DROP_OUTBOUND_CONNECTIONS` and `OVERLOAD` have never run. |
+
+## Undo and retention
+
+- Seen: a commit exits with 0 although the budget had reclaimed a deleted mailbox, which stays gone while `operation list` shows the deletion as cancelled.
+- Seen: a `DELETE` of a folder that was empty before a cutover removes the mail that the cutover put there, without a follow-up notice.
+- A stage that is requested within 1 s after a gap is shortened although it follows the gap.
+- `UndoPins.replaces` ignores `--rescan-if`, so a narrower rescan releases a hold.
+- After a recovery of the coordinator, `GapService.addOmittedSnapshots` and `OperatorChanges.listRetainedOperations` go by the shard's horizon, not a held mailbox's.
+- A catch-up awaits an open undo's replay. With a scanner that is down, even `undo abort` would wait.
+- After a recovery, a mailbox whose cancelled deletion was lost answers `RCPT` with 550 until the catch-up repeats the commit.
+- `Request.findParameter` treats an empty value as absent, so `POST /undo/commit?id=` acts on the only open undo.
+
+## Backup and export
+
+- A discarded history that still has a leader can start a later run, which a restore without `--at` prefers.
+- Blocks of an unfinished checkpoint are never deleted, so repeated failures can fill the store.
+- A damaged block that is still listed passes the audit, and the pruner can then delete the last intact checkpoint.
+- Pruning while uploads fail is not announced, so after a failover `backup status` can claim deleted instants.
+- `LogCoverage.selectRanges` does not try an overlapping batch if the selected one is damaged.
+- A user who keeps setting `\Deleted` can fail an export.
+- `backup restore --mailbox` cannot write a folder whose encoded name exceeds 255 bytes.
+- The status tells the operator to import each Maildir of kept data, which includes `.discarded` and `.removed`.
+
+## Filters
+
+- Seen: three kinds of `body` test on an 8 MB HTML email in TIS-620 exceed a limit of level 5, so the email goes to INBOX. 0.4.0 filed it.
+- Seen: in `:regex`, `a{,2}` is literal text and `a)` is refused with "internal error". Dovecot accepts both.
+- A cached result is applied with the first attempt's time, but a replay uses the delivery's time for `duplicate :seconds`.
+- At 2 million tracked ids, the verb records ids that `trackIds` omits, so a replay may discard mail as a duplicate.
+- Two mailboxes with large emails can hold both threads of a 4-core node's filter pool.
+
+## Replication and protocols
+
+- Seen: a local cluster that began with one node did not serve after `remove-node storage1`, `cluster down` and `cluster up`.
+- With two learners and a cut link between the two voters, `VoterReplacement` could choose another learner on each voter.
+- A lost chunk of an unpublished upload gets no placeholder if a resumed upload publishes it.
+- After a restart with the clock set back, `RecordedTimes` takes a peer's higher time as proof of a revert.
+- Two front-ends with one name raise the topology's epoch at each heartbeat.
+- `cluster drain-node` waits for ever if another operator ends the drain with `add-node`.
+- `RENAME` can give a name a lower UIDVALIDITY, and `VANISHED (EARLIER)` can span UIDs that never existed.
+- No recorded run has had rescans, TLS or a lossy recovery under load.
