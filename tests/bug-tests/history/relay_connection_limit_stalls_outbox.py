@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A relay's connection limit stops a node's outbox for 10 s after every 9 emails per connection (relay-1; USR-3, issue 56).
+"""A relay's connection limit stops a node's outbox for 10 s after every 9 emails per connection (relay-1; USR-3).
 
 Trigger:  plain use. The relay is Exim with its default `smtp_accept_max` of 20, and three storage nodes open up to 16 connections
           each. With `--scenario per-host`, one node sends to an Exim with `smtp_accept_max_per_host = 10`.
