@@ -473,6 +473,7 @@ Each patch applies to the commit that it or its entry names.
 - [storage-1: the horizon passed an open undo's rewind time](bugs/storage-1-horizon-passes-open-undo.md)
 - [A checkpoint certified damaged bytes (storage-2 to -5, recovery-2, recovery-3)](bugs/storage-2-3-4-5-recovery-2-3-checkpoint-certifies-damage.md)
 - [A compaction exhausted a low disk (storage-6)](bugs/storage-6-compaction-exhausts-disk.md)
+- [storage-7 again: a hand-over on full disks stopped reads](bugs/storage-7-hand-over-on-full-disks.md)
 - [A repeated email outlived the erasure bound (storage-8)](bugs/storage-8-unused-upload-outlives-erasure.md)
 - [store-1 to store-6: the first version of backup format 2](bugs/store-1-to-6-backup-format-2.md)
 - [A script that release 0.2.0 had stored no longer compiled](bugs/stored-regex-depth.md)

@@ -15,10 +15,14 @@ public final class DiskFullRetrier {
     /** A database that still refuses writes after a minute with free space is rebuilt. */
     private static final int MAX_ATTEMPTS_WITH_SPACE = 300;
 
+    /** By then every replica has sampled its free space, so a shortage on all of them is known. */
+    private static final int MIN_ATTEMPTS_DESPITE_SPACE = 15;
+
     private final String groupId;
     private final DiskMonitor disk;
     private final BooleanSupplier isInService;
     private volatile boolean waiting;
+    private volatile boolean refusedDespiteSpace;
 
     public DiskFullRetrier(String groupId, DiskMonitor disk, BooleanSupplier isInService) {
         this.groupId = groupId;
@@ -28,6 +32,11 @@ public final class DiskFullRetrier {
 
     public boolean isWaiting() {
         return waiting;
+    }
+
+    /** Returns whether the file system keeps refusing a write although it has free bytes, for lack of inodes or by a quota. */
+    public boolean isRefusedDespiteSpace() {
+        return refusedDespiteSpace;
     }
 
     /** See {@link org.mailrewind.raft.StateMachine#setWriteRetrier}. */
@@ -41,6 +50,7 @@ public final class DiskFullRetrier {
                 retryWrite(write, e);
             } finally {
                 waiting = false;
+                refusedDespiteSpace = false;
             }
         }
     }
@@ -56,6 +66,7 @@ public final class DiskFullRetrier {
                 return;
             } catch (DiskFullException _) {
                 attemptCount = disk.isLow() ? 0 : attemptCount + 1;
+                refusedDespiteSpace = attemptCount >= MIN_ATTEMPTS_DESPITE_SPACE;
             }
         }
         throw new IllegalStateException("writes keep failing although the disk has free space", failure);

@@ -391,9 +391,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());
         if (current != null) {
             current.onTick(elector::onStalledLeadership);
-            // A file system can refuse writes although it has free bytes, for lack of inodes or by a quota.
-            if (current.isApplyStalled()
-                    || (diskFullRetrier.isWaiting() && !context.disk().isLow())) {
+            if (current.isApplyStalled() || diskFullRetrier.isRefusedDespiteSpace()) {
                 handOver.scheduleHandOver(current, current.listFollowerAddresses());
             }
         }

@@ -81,6 +81,22 @@ class LeaderProgressTest {
     }
 
     @Test
+    void leaderStaysIfAllDisksFillUpBeforeTheirNextSample() {
+        long term = leader.group.getStatus().term();
+        List<Node> nodes = Stream.concat(Stream.of(leader), followers.stream()).toList();
+        nodes.forEach(node -> node.state.diskFull = true);
+        var _ = leader.propose("b");
+        waitUntil("the failed write", () -> leader.group.findFailure().isPresent());
+
+        LockSupport.parkNanos(Duration.ofMillis(700).toNanos());
+        nodes.forEach(node -> node.freeBytes = 0);
+        LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
+
+        assertThat(leader.group.getStatus().term()).isEqualTo(term);
+        leader.group.confirmLeadership().join();
+    }
+
+    @Test
     void followerThatReceivesNoEntriesIsReportedAsStalled() {
         followers.getFirst().freeBytes = 0;
         waitUntil("a stalled follower", () -> {
