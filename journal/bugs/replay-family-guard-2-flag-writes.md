@@ -13,3 +13,7 @@ write of that kind, other than an opening, reads only its messages. Replay appli
 
 **Tests.** Two cases of `LargeFamilyTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,
 `undo/write_to_large_guarded_family_is_slow.py`.
+
+**A regression of this fix,** found by seed 19,489 of `ReplayPropertyTest`. Rule 11 reads the plan's folders at the cutover, so a change of them marks each family
+with a cached result for the stage. A local replay dropped that cache but marked only its own messages. If a folder then appeared, the stage kept a stale
+record, which removed a second message of an email. The family now remembers that its result is in use. The seed is among those that once failed.

@@ -26,7 +26,7 @@ class ReplayPropertyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {957, 7524, 410_354, 608_713, 1_315_889})
+    @ValueSource(longs = {957, 7524, 19_489, 410_354, 608_713, 1_315_889})
     void keepsInvariantsForSeedsThatOnceFailed(long seed) {
         new RandomHistory(seed).checkUndoCycles();
     }

@@ -73,6 +73,9 @@ final class FamilyReplay {
     /** Kept only for several messages, whose change records are asked for one by one. */
     private @Nullable FamilyResult cachedResult;
 
+    /** Whether a result was computed that the plan's folders can change. A local replay leaves most of it in use. */
+    private boolean resultDependsOnFolders;
+
     /** @param live the live family before {@code startPosition} */
     FamilyReplay(long firstEmailId, int emailCount, long startPosition, Family live, ReplayContext context) {
         this.firstEmailId = firstEmailId;
@@ -167,6 +170,7 @@ final class FamilyReplay {
         FamilyResult result =
                 new FamilyResult(live, repaired, repaired.computeStoredGuard(), cutover.returnedIds(), true);
         cachedResult = getMessageCount() > 1 || timeline.hasSavedImages() ? result : null;
+        resultDependsOnFolders = cachedResult != null;
         return result;
     }
 
@@ -182,11 +186,12 @@ final class FamilyReplay {
                         .orElseThrow();
     }
 
-    /** Returns whether there was a cached result. */
+    /** Returns whether a result is in use that a change of the plan's folders can outdate. */
     boolean discardCachedResult() {
-        boolean wasCached = cachedResult != null;
+        boolean wasInUse = resultDependsOnFolders;
         cachedResult = null;
-        return wasCached;
+        resultDependsOnFolders = false;
+        return wasInUse;
     }
 
     /** Returns false if the rules of an earlier release may have shaped the live family. */
