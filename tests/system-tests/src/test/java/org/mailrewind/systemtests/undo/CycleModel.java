@@ -36,6 +36,9 @@ final class CycleModel {
     private final ReferenceMailbox model;
     private final Set<String> retiredUids = new HashSet<>();
 
+    /** The emails that had \Deleted before the last cutover. No retired UID expunges any other. */
+    private final Set<Long> markedEmailIds = new HashSet<>();
+
     private long position;
 
     private int forwardedWriteCount;
@@ -96,7 +99,13 @@ final class CycleModel {
                         filtersByVersion.get(version));
             }
             case "Fetch" -> model.showMessages(CLIENT, keys, description.startsWith("body"));
-            case "Cutover" -> model.cutOver(repairsByUndo.get(Long.valueOf(ImapUser.findGroup(UNDO, description))));
+            case "Cutover" -> {
+                markedEmailIds.clear();
+                model.getContents().messages().values().stream()
+                        .filter(message -> message.flags().contains(Placement.DELETED))
+                        .forEach(message -> markedEmailIds.add(message.emailId()));
+                model.cutOver(repairsByUndo.get(Long.valueOf(ImapUser.findGroup(UNDO, description))));
+            }
             case "FollowUp" -> model.logFollowUp(Long.parseLong(ImapUser.findGroup(UNDO, description)));
             default -> applyNextWrite(verbName, keys.getFirst());
         }
@@ -108,13 +117,15 @@ final class CycleModel {
             assertThat(requiresVerb(write)).as("%s lacks a verb", write).isFalse();
             write = user.writes.remove();
         }
-        // A UID stays retired when rule 4 or 9 returns its message to the same folder.
-        String folderUid = write.observedFolder() + " " + write.uid();
-        if (!model.findMessage(key).folder().equals(write.observedFolder())) {
-            retiredUids.add(folderUid);
+        Placement message = model.findMessage(key);
+        if (write.verb() instanceof Verb.Expunge) {
+            assertThat(isExpungeable(write, message)).as("%s has a verb", write).isTrue();
+        }
+        if (!message.folder().equals(write.observedFolder())) {
+            retiredUids.add(formatFolderUid(write));
             forwardedWriteCount++;
         }
-        boolean isForwarded = retiredUids.contains(folderUid);
+        boolean isForwarded = isForwarded(write, message);
         var messages = List.of(model.nameMessage(key, write.observedFolder(), isForwarded));
         boolean addsDeleted = write.verb().addsFlag(Placement.DELETED);
         // The user makes no copies, so no forwarded deletion completes a move.
@@ -125,6 +136,20 @@ final class CycleModel {
         Placement message = model.findMessage(new MessageKey(write.emailId(), 0));
         return write.acknowledged()
                 && message != null
-                && (!(write.verb() instanceof Verb.Expunge) || message.flags().contains(Placement.DELETED));
+                && (!(write.verb() instanceof Verb.Expunge) || isExpungeable(write, message));
+    }
+
+    private boolean isExpungeable(Write write, Placement message) {
+        return message.flags().contains(Placement.DELETED)
+                && (!isForwarded(write, message) || markedEmailIds.contains(write.emailId()));
+    }
+
+    /** A UID stays retired when rule 4 or 9 returns its message to the same folder. */
+    private boolean isForwarded(Write write, Placement message) {
+        return !message.folder().equals(write.observedFolder()) || retiredUids.contains(formatFolderUid(write));
+    }
+
+    private static String formatFolderUid(Write write) {
+        return write.observedFolder() + " " + write.uid();
     }
 }
