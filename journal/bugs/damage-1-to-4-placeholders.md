@@ -19,3 +19,8 @@
 
 **Tests.** `ReplicatedShardTest.bodyThatIsDamagedOnAllReplicasIsRepairedFromTheLog` and `EmailUploaderTest.uploadOfAnAcceptedEmailIsNotReused`. The others have only
 the tester's scripts.
+
+**A regression of the fix of damage-5,** found by `RecoveryIT.majorityResumesAndTheLastCurrentCopyIsSalvaged`. The only current replica had the damage. It was
+elected and stayed in service, but could commit nothing, because no peer could copy its checkpoint. The status said "an election is in progress" for ever.
+An elected replica that does not serve now reports the damage unless its peers are merely silent, so a forced recovery can salvage it. Testing for an unknown
+leader had no effect: such a replica names itself. A verification that ends between an election and its first commit can still take a replica out of service, as in 0.4.0.

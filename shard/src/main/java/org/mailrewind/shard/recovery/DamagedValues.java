@@ -233,7 +233,12 @@ public final class DamagedValues implements AutoCloseable {
             case REPAIRED, DAMAGED_ON_PEERS, DAMAGED_OR_ABSENT -> true;
             case ABSENT_ON_PEERS, UNKNOWN, PEER_SILENT -> {
                 // A replica that is out of service must report the damage, or no forced recovery could salvage it.
-                if (replica.getGroup().getStatus().role() == GroupStatus.Role.RECOVERING) {
+                // So must an elected one that cannot serve until a peer has copied this checkpoint.
+                GroupStatus.Role role = replica.getGroup().getStatus().role();
+                if (role == GroupStatus.Role.RECOVERING
+                        || (role == GroupStatus.Role.LEADER
+                                && !replica.isLeading()
+                                && outcome != Outcome.PEER_SILENT)) {
                     yield false;
                 }
                 throw new StorageException(
