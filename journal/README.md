@@ -24,6 +24,7 @@ Each patch applies to the commit that it or its entry names.
 - [How the coordinator drives shards and places replicas](design/coordinator-protocol.md)
 - [The coordinator at 400 nodes, and the next limit](design/coordinator-scale.md)
 - [A loss of LMTP throughput that did not repeat](design/cost-of-0.3.0.md)
+- [The cost of the first fixes of 0.5.0](design/cost-of-the-first-fixes-of-0.5.0.md)
 - [The cost of the new rules, the digests and the quota rows](design/cost-of-the-new-rules.md)
 - [The cost of a cutover](design/cutover-cost.md)
 - [A cutover as parts of finished rows](design/cutover-parts.md)
