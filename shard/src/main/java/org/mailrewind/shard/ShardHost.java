@@ -143,7 +143,7 @@ public final class ShardHost implements AutoCloseable {
                 0,
                 Scrubber.SLICE_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
-        segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral);
+        segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral, registry);
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
         UndoWarmUp warmUp = new UndoWarmUp(
                 resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs);

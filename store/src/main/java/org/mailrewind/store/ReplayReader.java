@@ -170,6 +170,11 @@ public final class ReplayReader implements AutoCloseable {
         }
     }
 
+    /** Returns whether the current record comes from a replay segment. */
+    public boolean isReadingSegment() {
+        return entry != null;
+    }
+
     /** Returns the keys of emails that the visited records have created. They outlive this reader. */
     public ContentKeys getContentKeys() {
         return contentKeys;

@@ -48,6 +48,16 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         return lastPositions == null ? null : SegmentBuilder.sortMailboxIds(lastPositions);
     }
 
+    public long getReplaySegmentBytes() {
+        return segments == null ? 0 : segments.files.getSizeBytes();
+    }
+
+    /** Returns how many retained verbs are in no replay segment. */
+    public long countVerbsWithoutSegment() {
+        long after = Math.max(getHorizonPosition(), getLastGapEndPosition());
+        return segments == null ? getPosition() - after : segments.files.countMissingPositions(after, getPosition());
+    }
+
     /** Returns whether this replica's text index covers most positions after {@code position}. */
     public boolean hasTextIndexAfter(long position) {
         return segments != null && segments.files.getTextIndex().coversMostPositions(position, getPosition());

@@ -1,14 +1,17 @@
 package org.mailrewind.shard.maintenance;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.TextSummary;
 import org.mailrewind.shard.filter.FilterEvaluator;
@@ -28,16 +31,19 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
     private static final long MAX_TEXT_INDEX_BYTES = 4L << 30;
     private static final int MIN_VERB_COUNT = 512;
 
-    /** With less free space than this, a node keeps no segments. */
+    /** Segments leave at least this much space free. */
     private static final long RESERVED_BYTES = 2L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplaySegmentUpdater.class);
 
     /** Returns whether a further file is due. */
     private interface Update {
-        boolean updateFiles(ShardView view, long shareBytes) throws IOException;
+        boolean updateFiles(ShardView view) throws IOException;
     }
 
+    private record Coverage(long sizeBytes, long missingVerbCount) {}
+
+    private final Map<ShardAccess, Coverage> coverageByReplica = new ConcurrentHashMap<>();
     private final Collection<? extends ShardAccess> replicas;
     private final Path directory;
     private final Set<ShardAccess> busyReplicas = ConcurrentHashMap.newKeySet();
@@ -47,9 +53,17 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
 
     /** Takes a live view of the node's {@code replicas}, whose files are in {@code directory}. */
     public ReplaySegmentUpdater(
-            Collection<? extends ShardAccess> replicas, Path directory, BackgroundDeferral deferral) {
+            Collection<? extends ShardAccess> replicas,
+            Path directory,
+            BackgroundDeferral deferral,
+            MeterRegistry registry) {
         this.replicas = replicas;
         this.directory = directory;
+        registry.gauge("mailrewind.replay.segments.bytes", this, updater -> updater.sumCoverage(Coverage::sizeBytes));
+        registry.gauge(
+                "mailrewind.replay.segments.missing.verbs",
+                this,
+                updater -> updater.sumCoverage(Coverage::missingVerbCount));
         executor.scheduleWithFixedDelay(
                 deferral.wrapTask(this::scheduleUpdates),
                 INTERVAL.toMillis(),
@@ -57,7 +71,22 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    private long sumCoverage(ToLongFunction<Coverage> getValue) {
+        return coverageByReplica.values().stream().mapToLong(getValue).sum();
+    }
+
+    /**
+     * Returns the size to which a replica's segments may grow, or must shrink. A node's segments take at most seven eighths of
+     * the space that nothing else needs, and only a replica with more than an equal share gives up any.
+     */
+    static long computeMaxSizeBytes(
+            long usableBytes, long nodeSegmentBytes, long replicaSegmentBytes, int replicaCount) {
+        long nodeLimitBytes = (usableBytes + nodeSegmentBytes - RESERVED_BYTES) / 8 * 7;
+        return Math.max(nodeLimitBytes / replicaCount, replicaSegmentBytes + nodeLimitBytes - nodeSegmentBytes);
+    }
+
     private void scheduleUpdates() {
+        coverageByReplica.keySet().removeIf(replica -> !replicas.contains(replica));
         for (ShardAccess replica : replicas) {
             if (busyReplicas.add(replica)) {
                 executor.execute(() -> runUpdate(replica));
@@ -67,9 +96,8 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
 
     /** A replica that needs several segments takes turns with the others. */
     private void runUpdate(ShardAccess replica) {
-        boolean isSegmentDue = tryUpdate(replica, ReplaySegmentUpdater::updateSegments);
-        boolean isIndexDue =
-                tryUpdate(replica, (view, shareBytes) -> updateTextIndex(view, shareBytes, replica.isLeading()));
+        boolean isSegmentDue = tryUpdate(replica, view -> updateSegments(view, replica));
+        boolean isIndexDue = tryUpdate(replica, view -> updateTextIndex(view, replica.isLeading()));
         if ((isSegmentDue || isIndexDue) && !executor.isShutdown()) {
             executor.execute(() -> runUpdate(replica));
         } else {
@@ -77,23 +105,32 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
         }
     }
 
-    private static boolean updateSegments(ShardView view, long shareBytes) throws IOException {
-        return SegmentBuilder.updateSegments(view, MIN_VERB_COUNT, shareBytes);
+    private boolean updateSegments(ShardView view, ShardAccess replica) throws IOException {
+        recordCoverage(view, replica);
+        long maxSizeBytes = computeMaxSizeBytes(
+                directory.toFile().getUsableSpace(),
+                sumCoverage(Coverage::sizeBytes),
+                view.getReplaySegmentBytes(),
+                Math.max(1, replicas.size()));
+        boolean isDue = SegmentBuilder.updateSegments(view, MIN_VERB_COUNT, maxSizeBytes);
+        recordCoverage(view, replica);
+        return isDue;
+    }
+
+    private void recordCoverage(ShardView view, ShardAccess replica) {
+        coverageByReplica.put(replica, new Coverage(view.getReplaySegmentBytes(), view.countVerbsWithoutSegment()));
     }
 
     /** Building on followers too would triple the cost of each email. They only delete the files of their last term. */
-    private static boolean updateTextIndex(ShardView view, long shareBytes, boolean isLeading) throws IOException {
+    private boolean updateTextIndex(ShardView view, boolean isLeading) throws IOException {
+        long shareBytes = (directory.toFile().getUsableSpace() - RESERVED_BYTES) / Math.max(1, replicas.size());
         return TextIndexBuilder.updateIndex(
-                view,
-                () -> isLeading ? findSummaryFactory(view) : null,
-                Math.min(shareBytes / 3, MAX_TEXT_INDEX_BYTES));
+                view, () -> isLeading ? findSummaryFactory(view) : null, Math.min(shareBytes, MAX_TEXT_INDEX_BYTES));
     }
 
     private boolean tryUpdate(ShardAccess replica, Update update) {
-        // All segments together take at most three quarters of the space that nothing else needs.
-        long shareBytes = 3 * (directory.toFile().getUsableSpace() - RESERVED_BYTES) / Math.max(1, replicas.size());
         try (ShardView view = replica.openBulkView()) {
-            return update.updateFiles(view, shareBytes);
+            return update.updateFiles(view);
         } catch (IOException | RuntimeException e) {
             boolean isClosed =
                     e instanceof StorageException failure && failure.getKind() == StorageException.Kind.CLOSED;

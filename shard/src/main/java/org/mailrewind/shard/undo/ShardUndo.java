@@ -10,6 +10,7 @@ import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.proto.UndoCommand;
+import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.leader.UndoLeaders;
 import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.state.CutoverApplier;
@@ -66,8 +67,10 @@ public final class ShardUndo {
             }
             case FINISH -> {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
-                followerWorker.releaseUnused(UndoRows.readState(
-                        transaction.getReader(), command.getFinish().getSlot()));
+                UndoState state = UndoRows.readState(
+                        transaction.getReader(), command.getFinish().getSlot());
+                resources.replayMetrics().logStep(shard.getShard(), state);
+                followerWorker.releaseUnused(state);
                 yield List.of();
             }
             case RESCAN -> {

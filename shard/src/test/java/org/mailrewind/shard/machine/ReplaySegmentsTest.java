@@ -167,16 +167,31 @@ class ReplaySegmentsTest extends ShardFixture {
     }
 
     @Test
-    void evictsTheOldestSegmentsAndDoesNotRebuildThem() throws IOException {
+    void evictsTheOldestSegmentsAndRebuildsThemOnceThereIsRoom() throws IOException {
         deliverSegments(3, Duration.ZERO);
 
-        shard.updateSegments(Files.size(shard.listSegmentFiles().getLast()));
-        shard.updateSegments(Long.MAX_VALUE);
-        assertThat(listSegmentNames()).containsExactly("20-30.replay5");
+        long limitBytes = Files.size(shard.listSegmentFiles().getLast());
+        for (int index = 0; index < 20; index++) {
+            shard.updateSegments(limitBytes);
+            shard.updateSegments(Long.MAX_VALUE);
+            assertThat(listSegmentNames()).containsExactly("20-30.replay5");
+        }
+        assertThat(countVerbsWithoutSegment()).isEqualTo(20);
+
+        for (int index = 0; index < 10; index++) {
+            shard.updateSegments(Long.MAX_VALUE);
+        }
+        assertThat(countVerbsWithoutSegment()).isZero();
 
         shard.deliverMany(10, "INBOX");
         shard.updateSegments(0);
         assertThat(listSegmentNames()).isEmpty();
+    }
+
+    private long countVerbsWithoutSegment() {
+        try (ShardView view = shard.openReplayView()) {
+            return view.countVerbsWithoutSegment();
+        }
     }
 
     private void deliverSegments(int count, Duration interval) throws IOException {

@@ -76,6 +76,15 @@ public final class ReplaySegments {
         return segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
     }
 
+    /** Returns how many positions after {@code after} up to {@code last} are in no segment. */
+    public long countMissingPositions(long after, long last) {
+        long count = Math.max(0, last - after);
+        for (ReplaySegment segment : segments) {
+            count -= Math.max(0, Math.min(last, segment.endPosition) - Math.max(after, segment.startPosition));
+        }
+        return count;
+    }
+
     /**
      * Maps the id of each mailbox that may have a verb after {@code after} up to {@code last} to an upper bound of its
      * positions there. Reads no row. Returns null if a part of the range is in no segment and not recent.

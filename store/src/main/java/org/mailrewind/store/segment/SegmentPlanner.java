@@ -13,6 +13,9 @@ public final class SegmentPlanner {
     /** A segment is merged once its successors hold this many times its verbs, so it grows fourfold per rewrite. */
     private static final int MERGE_RATIO = 3;
 
+    /** Evicted segments are built again after this many successive updates with room, so that a compaction causes no cycle. */
+    private static final int REBUILD_DELAY_UPDATE_COUNT = 10;
+
     /** Supplies the verbs of a new segment. */
     @FunctionalInterface
     public interface Source {
@@ -38,6 +41,9 @@ public final class SegmentPlanner {
     /** The end of the last segment that was deleted to meet a limit. Building it again would only evict it again. */
     private long evictedPosition;
 
+    private long evictedSegmentBytes;
+    private int updateCountWithRoom;
+
     SegmentPlanner(ReplaySegments segments) {
         this.segments = segments;
     }
@@ -50,7 +56,10 @@ public final class SegmentPlanner {
         for (int index = 0; index < newestFirst.size(); index++) {
             sizeBytes += newestFirst.get(index).sizeBytes;
             if (index >= MAX_SEGMENT_COUNT || sizeBytes > bounds.maxSizeBytes()) {
-                evictedPosition = Math.max(evictedPosition, newestFirst.get(index).endPosition);
+                evictedPosition = newestFirst.get(index).endPosition;
+                evictedSegmentBytes = newestFirst.get(index).sizeBytes;
+                updateCountWithRoom = 0;
+                break;
             }
         }
         segments.deleteSegments(segment -> segment.endPosition <= evictedPosition);
@@ -58,6 +67,7 @@ public final class SegmentPlanner {
 
     /** Builds the newest missing segment. Returns whether older ones may be missing too. */
     public synchronized boolean buildNextSegment(Bounds bounds, Source source) throws IOException {
+        endEvictionIfPossible(bounds);
         Range gap = bounds.maxSizeBytes() > 0 ? findNewestGap(bounds) : null;
         if (gap == null) {
             return false;
@@ -71,6 +81,15 @@ public final class SegmentPlanner {
         }
         deleteExcessSegments(bounds);
         return findNewestGap(bounds) != null;
+    }
+
+    private void endEvictionIfPossible(Bounds bounds) {
+        boolean hasRoom = segments.listSegments().size() < MAX_SEGMENT_COUNT * 7 / 8
+                && bounds.maxSizeBytes() - segments.getSizeBytes() > 2 * evictedSegmentBytes;
+        updateCountWithRoom = hasRoom && evictedPosition != 0 ? updateCountWithRoom + 1 : 0;
+        if (updateCountWithRoom == REBUILD_DELAY_UPDATE_COUNT) {
+            evictedPosition = 0;
+        }
     }
 
     private @Nullable Range findNewestGap(Bounds bounds) {

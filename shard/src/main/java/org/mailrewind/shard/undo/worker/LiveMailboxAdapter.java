@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ final class LiveMailboxAdapter implements ReplaySource {
     private final StoredMailbox mailbox;
     private final boolean usesSegments;
     private final IntConsumer workListener;
-    private final Consumer<RecordOutline> recordListener;
+    private final BiConsumer<RecordOutline, ReplayReader> recordListener;
     private @Nullable ReplayReader reader;
     private @Nullable Int2ObjectMap<LongList> anonymousIdsBySize;
 
@@ -50,7 +51,7 @@ final class LiveMailboxAdapter implements ReplaySource {
     private @Nullable ContentKeys contentKeys;
 
     LiveMailboxAdapter(StoredMailbox mailbox) {
-        this(mailbox, false, _ -> {}, _ -> {});
+        this(mailbox, false, _ -> {}, (_, _) -> {});
     }
 
     /**
@@ -61,7 +62,7 @@ final class LiveMailboxAdapter implements ReplaySource {
             StoredMailbox mailbox,
             boolean usesSegments,
             IntConsumer workListener,
-            Consumer<RecordOutline> recordListener) {
+            BiConsumer<RecordOutline, ReplayReader> recordListener) {
         this.mailbox = mailbox;
         this.usesSegments = usesSegments;
         this.workListener = workListener;
@@ -97,7 +98,7 @@ final class LiveMailboxAdapter implements ReplaySource {
 
                 private void visitOutline(RecordOutline next, int workBytes) {
                     workListener.accept(workBytes);
-                    recordListener.accept(next);
+                    recordListener.accept(next, opened);
                     visitor.accept(next);
                 }
             });

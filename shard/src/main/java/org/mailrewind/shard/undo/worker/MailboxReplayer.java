@@ -34,6 +34,7 @@ import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
+import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.cutover.PartBuilder;
@@ -64,6 +65,8 @@ public final class MailboxReplayer {
     @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
     private record SmallDiff(long[] changedIds, MailboxDiff changes, MailboxDiff layout) {}
 
+    record VerbCounts(long total, long withoutSegment) {}
+
     private final ShardPlan plan;
     private final MailboxId id;
     private final Address address;
@@ -86,6 +89,8 @@ public final class MailboxReplayer {
     private long readBytes;
     private long checkedBytes;
     private long verbCount;
+    private long takenVerbCount;
+    private long verbCountWithoutSegment;
     private long countedPosition;
     private int maxChangeBytes;
     private long version;
@@ -170,12 +175,13 @@ public final class MailboxReplayer {
     }
 
     /** The replay can read a record several times. */
-    private void countRecord(RecordOutline outline) {
+    private void countRecord(RecordOutline outline, ReplayReader reader) {
         if (outline.getPosition() <= countedPosition) {
             return;
         }
         countedPosition = outline.getPosition();
         verbCount++;
+        verbCountWithoutSegment += reader.isReadingSegment() ? 0 : 1;
         List<ClientNetwork> networks = plan.getReplayPlan().getOpenRepair().listCancelledNetworks(outline);
         if (!networks.isEmpty() && plan.hasVersion3Totals()) {
             networks.forEach(network -> matchedClients.add(network.toString()));
@@ -293,6 +299,14 @@ public final class MailboxReplayer {
 
     public long getVerbCount() {
         return verbCount;
+    }
+
+    /** Returns the counts of the verbs that were replayed since the last call. */
+    VerbCounts takeNewVerbCounts() {
+        VerbCounts counts = new VerbCounts(verbCount - takenVerbCount, verbCountWithoutSegment);
+        takenVerbCount = verbCount;
+        verbCountWithoutSegment = 0;
+        return counts;
     }
 
     public MailboxId getId() {

@@ -135,6 +135,8 @@ public final class StepWorker {
         private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
         private long mailboxCount;
         private long builtBytes;
+        private long verbCount;
+        private long verbCountWithoutSegment;
 
         /** Starts with the present mailbox. */
         private List<MailboxId> remainingIds = List.of();
@@ -151,6 +153,7 @@ public final class StepWorker {
         }
 
         BatchResult processMailboxes(List<MailboxId> ids) {
+            long startCpuNanos = ReplayMetrics.readThreadCpuNanos();
             Map<MailboxId, MailboxResult> results = new LinkedHashMap<>();
             for (MailboxId id : ids) {
                 remainingIds = ids.subList(results.size(), ids.size());
@@ -162,6 +165,9 @@ public final class StepWorker {
                 }
                 awaitAllowance();
             }
+            ReplayMetrics.Work work = new ReplayMetrics.Work(
+                    verbCount, verbCountWithoutSegment, ReplayMetrics.readThreadCpuNanos() - startCpuNanos);
+            resources.replayMetrics().addTask(shard.getShard(), state.getSlot(), state.getStepId(), work);
             return new BatchResult(
                     results,
                     StepResults.newBuilder()
@@ -197,8 +203,8 @@ public final class StepWorker {
             }
             MailboxWork work = openWork(mailbox);
             long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes() / 2;
-            long verbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
-            resources.replayedVerbs().increment((double) verbCount);
+            long newVerbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
+            countVerbs(work.replayer);
             UndoTotals mailboxTotals = work.replayer.computeTotals(mailbox);
             work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
             if (state.getStep() == UndoStep.UNDO_STEP_REPLAY) {
@@ -209,7 +215,7 @@ public final class StepWorker {
             if (state.getStep() == UndoStep.UNDO_STEP_REPLAY && work.lease.tryEnterCache()) {
                 keepWork(work);
             }
-            return new MailboxResult.Finished(verbCount > LONG_HISTORY_VERB_COUNT);
+            return new MailboxResult.Finished(newVerbCount > LONG_HISTORY_VERB_COUNT);
         }
 
         private MailboxResult buildPart(StoredMailbox mailbox) {
@@ -222,13 +228,12 @@ public final class StepWorker {
             }
             MailboxWork work = openWork(mailbox);
             long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes();
-            long previousVerbCount = work.replayer.getVerbCount();
             CutoverBuilder builder = work.getBuilder(
                     plan.getUndo(),
                     state.hasFirstOpenUndo() ? state.getFirstOpenUndo() : plan.getUndo(),
                     resources.options());
             CutoverPart part = builder.buildNextPart(mailbox, shard.getTimeMs(), () -> checkProgress(work, maxBytes));
-            resources.replayedVerbs().increment((double) (work.replayer.getVerbCount() - previousVerbCount));
+            countVerbs(work.replayer);
             if (mode != Mode.FOLLOWER) {
                 work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
                 keepWork(work);
@@ -238,6 +243,12 @@ public final class StepWorker {
             }
             builtBytes += part.getSerializedSize();
             return new MailboxResult.Built(part, builder.needsExclusiveAccess());
+        }
+
+        private void countVerbs(MailboxReplayer replayer) {
+            MailboxReplayer.VerbCounts counts = replayer.takeNewVerbCounts();
+            verbCount += counts.total();
+            verbCountWithoutSegment += counts.withoutSegment();
         }
 
         /** Returns the cached work, or a new one. A follower that was rebuilt can be behind the replay that it kept. */

@@ -20,7 +20,7 @@ public record UndoResources(
         Pacer pacer,
         UndoMemory memory,
         AtomicInteger backloggedShardCount,
-        Counter replayedVerbs,
+        ReplayMetrics replayMetrics,
         Counter cutoverConflicts,
         Counter followerMailboxes) {
     /**
@@ -42,7 +42,7 @@ public record UndoResources(
                 pacer,
                 memory,
                 new AtomicInteger(),
-                registry.counter("mailrewind.undo.verbs.replayed"),
+                new ReplayMetrics(registry),
                 registry.counter("mailrewind.undo.cutover.conflicts"),
                 registry.counter("mailrewind.undo.follower.mailboxes"));
     }
