@@ -17,6 +17,7 @@ import time
 
 sys.dont_write_bytecode = True
 from local_cluster import Cluster, SetupError, create_email, run_script, wait_until
+from smtp_sender import send_until_accepted
 
 ADDRESSES = [f"user{index}@example.org" for index in range(40)]
 
@@ -48,7 +49,7 @@ def check_address_change(arguments):
     with Cluster(arguments.base_port, storage_node_count=6, shard_count=12) as cluster:
         cluster.create_mailboxes(*ADDRESSES)
         for address in ADDRESSES:
-            cluster.deliver_emails(address, create_email("contract"))
+            send_until_accepted(cluster.base_port + 1, "client.example.net", "sender@example.net", address, create_email("contract"))
         names = ["storage4", "storage5", "storage6"]
         files = [next(cluster.cluster_directory.rglob(f"{name}.yaml")) for name in names]
         originals = [file.read_text() for file in files]

@@ -1,0 +1,18 @@
+# A bug script failed in CI: its first delivery was not repeated
+
+**Found by** CI. `races/late_close_expunges_rescued_message` ended with "Connection unexpectedly closed" in its set-up. It had passed in every
+local run. The script had deleted its nodes' logs.
+
+**Cause.** CI started eleven clusters, two fault tests and a property test in the same second, and the script was among the first. Five
+such scripts on two cores, with their logs kept, all failed at their first delivery: one with the same error, and four with 451. The logs showed
+timeouts and elections, and no exception. A write that takes over 2 s gets 451, or a closed connection if its outcome is unknown, and the sender
+retries ([protocols](../../docs/reference/protocols.md#replies)). The scripts' sender did not, so they demanded more than the promises.
+
+**Fix.**
+
+- The harnesses of the loss cases deliver through `smtp_sender.py`, which repeats after those two answers for 60 s, and raises on any other.
+  The checks are unchanged. A repeat that the product stored twice would fail them.
+- CI starts the cases in the order of `loss-cases.txt`. Those with IMAP clients that do not retry come last, after the fault tests.
+- The runner keeps the nodes' logs of a case that does not pass, and prints their last warnings.
+
+**Rejected:** running a failed case again, which would hide a real race.

@@ -1,0 +1,1 @@
+../smtp_sender.py
