@@ -12,8 +12,9 @@
 
 **Cost.** A run before a gap stays until the next run's first checkpoint has passed the retention, and the blocks of failed uploads stay for the retention.
 
-**Open: store-6.** Below feature level 5 the run is still overwritten, because a leader of release 0.4.0 knows no other name. A late write can then hide
-the latest instants from `--at`; a restore without it has their mail. A fix would also write versions to a directory that 0.4.0 ignores, and order
-them against the overwritten object by content. It was not tried.
+**store-6.** Below feature level 5 the run is still overwritten, because a leader of release 0.4.0 knows no other name, and a late write hid the latest
+instants from `--at`. A leader now writes each version to `upgrade-runs/` first, so within a term that version is never older than the overwritten object.
+Raising `complete_ms` from the log batches was rejected: a group without writes has none. What a leader of 0.4.0 has confirmed is still exposed to a late write.
+It costs a PUT and a DELETE every 3 s during the upgrade, and a listing for each reader until that run expires (`PrunerTest.lateWriteDuringAnUpgradeHidesNoInstant`).
 
 **Tests.** `LostObjectTest`, `PrunerTest.storeThatRefusesDeletionsKeepsItsUploads`, and the scripts `history/store_*`.

@@ -13,10 +13,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.ClusterBackup;
 import org.mailrewind.backup.catalog.Progress;
+import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.restore.ClusterRestore;
 import org.mailrewind.backup.restore.NodeRestore;
 import org.mailrewind.backup.restore.ShardCopy;
@@ -78,6 +80,12 @@ public final class BackupService implements AutoCloseable {
         return id == null && agent.getTopology().getEpoch() > 0
                 ? new ClusterBackup(options.store(), agent.getTopology().getInstallationId())
                 : ClusterBackup.selectBackup(options.store(), id);
+    }
+
+    /** Damaged blocks of this cluster's own backup are repaired afterwards. */
+    public Verification.Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
+        return Verification.verifyBackup(
+                backup, backup.id().equals(agent.getTopology().getInstallationId()), progress);
     }
 
     public ClusterRestore.Result restoreCluster(

@@ -125,7 +125,7 @@ public final class BackupRoutes {
         BackupService backups = getService();
         return pollJob("verify", fields, progress -> {
             ClusterBackup backup = backups.selectBackup(from).withRetries();
-            Verification.Result result = Verification.verifyBackup(backup, doneBytes -> progress.update(doneBytes, 0));
+            Verification.Result result = backups.verifyBackup(backup, doneBytes -> progress.update(doneBytes, 0));
             ObjectNode json = Json.createObject()
                     .put("id", backup.id())
                     .put("objects", result.objectCount())

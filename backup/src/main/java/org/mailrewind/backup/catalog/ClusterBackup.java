@@ -224,7 +224,7 @@ public record ClusterBackup(EncryptedStore store, String id) {
         GroupBackup backup = getGroup(group);
         List<String> manifestIds = backup.listManifestIds();
         RunCatalog catalog = backup.readCatalog();
-        List<Run> runs = catalog.runs();
+        List<Run> runs = catalog.listValidRuns();
         Optional<Run> selected = timeMs.isPresent()
                 ? selectRun(runs, timeMs.getAsLong())
                 : runs.reversed().stream()

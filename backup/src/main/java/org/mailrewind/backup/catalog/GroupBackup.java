@@ -36,23 +36,41 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     List<RunVersion> listRunVersions() {
-        return store.listObjects(resolveName("runs"), "")
-                .flatMap(name -> RunVersion.parseName(name).stream())
-                .sorted()
-                .toList();
+        List<RunVersion> versions = listVersions(false).toList();
+        // A leader of release 0.4.0 deletes an expired run without its upgrade versions.
+        Set<String> overwrittenRunIds = versions.stream()
+                .filter(version -> version.sequence() == 0)
+                .map(RunVersion::runId)
+                .collect(Collectors.toSet());
+        Stream<RunVersion> upgradeVersions = overwrittenRunIds.isEmpty()
+                ? Stream.empty()
+                : listVersions(true).filter(version -> overwrittenRunIds.contains(version.runId()));
+        return Stream.concat(versions.stream(), upgradeVersions).sorted().toList();
+    }
+
+    private Stream<RunVersion> listVersions(boolean isUpgradeVersion) {
+        return store.listObjects(getRunDirectory(isUpgradeVersion), "")
+                .flatMap(name -> RunVersion.parseName(name, isUpgradeVersion).stream());
+    }
+
+    private String getRunDirectory(boolean isUpgradeVersion) {
+        return resolveName(isUpgradeVersion ? "upgrade-runs" : "runs");
+    }
+
+    private String getRunName(RunVersion version) {
+        return getRunDirectory(version.isUpgradeVersion()) + "/" + version.getName();
     }
 
     public Optional<Run> findRun(RunVersion version) {
-        return store.findObject(resolveName("runs", version.getName()))
-                .map(content -> parseMessage(Run.parser(), content));
+        return store.findObject(getRunName(version)).map(content -> parseMessage(Run.parser(), content));
     }
 
     public void putRun(RunVersion version, Run run) {
-        store.putObject(resolveName("runs", version.getName()), run.toByteArray());
+        store.putObject(getRunName(version), run.toByteArray());
     }
 
     public void deleteRun(RunVersion version) {
-        store.deleteObject(resolveName("runs", version.getName()));
+        store.deleteObject(getRunName(version));
     }
 
     /** Returns the error for one of {@link RunCatalog#listLostRunIds}. */
@@ -60,8 +78,7 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
         List<RunVersion> versions = catalog.listVersions(runId);
         return versions.isEmpty()
                 ? createMissingError(resolveName("runs", runId))
-                : new BackupException.DamagedException(
-                        resolveName("runs", versions.getLast().getName()) + " is damaged");
+                : new BackupException.DamagedException(getRunName(versions.getLast()) + " is damaged");
     }
 
     /**
@@ -139,9 +156,36 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     public Set<String> listBlockIds() {
-        return store.listObjects(resolveName("blocks"), "")
+        return listBlockIds("blocks");
+    }
+
+    private Set<String> listBlockIds(String directory) {
+        return store.listObjects(resolveName(directory), "")
                 .filter(BLOCK_ID.asMatchPredicate())
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the blocks that have a damage marker. One may have been replaced or deleted since. */
+    public Set<String> listDamagedBlockIds() {
+        return listBlockIds("damaged");
+    }
+
+    public void putDamageMarker(String blockId) {
+        store.putObject(resolveName("damaged", blockId), new byte[0]);
+    }
+
+    public void deleteDamageMarker(String blockId) {
+        store.deleteObject(resolveName("damaged", blockId));
+    }
+
+    /** Reads the block, and returns whether it exists but is unreadable. */
+    public boolean isBlockDamaged(String id) {
+        try {
+            store.findObject(resolveName("blocks", id));
+            return false;
+        } catch (BackupException.DamagedException _) {
+            return true;
+        }
     }
 
     /** A store may list new objects with a delay, so a block that {@code listedIds} lacks is read. */

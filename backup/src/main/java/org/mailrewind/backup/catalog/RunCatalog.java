@@ -2,15 +2,19 @@ package org.mailrewind.backup.catalog;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
+import org.mailrewind.raft.fence.Epochs;
 
 /**
  * The runs of one group, as the store had them at one time.
@@ -26,12 +30,19 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
         for (int listingCount = 1; ; listingCount++) {
             List<RunVersion> versions = backup.listRunVersions();
             TreeMap<String, Run> runsById = new TreeMap<>();
+            Set<String> upgradeRunIds = new HashSet<>();
             boolean isOutdated = false;
             for (RunVersion version : versions.reversed()) {
-                if (!runsById.containsKey(version.runId())) {
+                // A leader of release 0.4.0 may have written version zero in a later term than an upgrade version's.
+                if (!runsById.containsKey(version.runId())
+                        || (version.sequence() == 0 && upgradeRunIds.contains(version.runId()))) {
                     try {
                         Optional<Run> run = backup.findRun(version);
-                        run.ifPresent(found -> runsById.put(version.runId(), found));
+                        run.ifPresent(found -> runsById.merge(
+                                version.runId(), found, BinaryOperator.maxBy(Comparator.comparingLong(Run::getTerm))));
+                        if (run.isPresent() && version.isUpgradeVersion()) {
+                            upgradeRunIds.add(version.runId());
+                        }
                         isOutdated |= run.isEmpty();
                     } catch (BackupException.DamagedException _) {
                         // The previous version stands in. A verification names this one.
@@ -83,11 +94,26 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
         return manifestId.compareTo(firstKeptId) < 0;
     }
 
+    /** Returns the runs without those that a history has begun after a forced recovery had discarded it. */
+    public List<Run> listValidRuns() {
+        return runs.stream()
+                .filter(run -> runs.stream().noneMatch(other -> isDiscardedBy(run, other)))
+                .toList();
+    }
+
+    /** A cluster that was restored from disks of an earlier epoch differs: {@code recovered} has ended before it began {@code run}. */
+    private static boolean isDiscardedBy(Run run, Run recovered) {
+        return recovered.getId().compareTo(run.getId()) < 0
+                && Epochs.countRecoveries(recovered.getTerm()) > Epochs.countRecoveries(run.getTerm())
+                && run.getCheckpointsCount() > 0
+                && recovered.getRetentionClockMs() > run.getCheckpoints(0).getRetentionClockMs();
+    }
+
     /** Returns a range for each restorable run. One whose log was found to have a hole ends before that. */
     List<TimeRange> listRestorableRanges() {
         Map<String, Long> intactEnds = new HashMap<>();
         runs.forEach(run -> intactEnds.putAll(run.getIntactEndMsByRunIdMap()));
-        return runs.stream()
+        return listValidRuns().stream()
                 .map(run -> run.toBuilder()
                         .setCompleteMs(
                                 Math.min(run.getCompleteMs(), intactEnds.getOrDefault(run.getId(), Long.MAX_VALUE)))

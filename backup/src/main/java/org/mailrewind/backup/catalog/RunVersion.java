@@ -9,8 +9,10 @@ import java.util.regex.Pattern;
  * Names one of a run's objects. The highest version counts, so a late write changes nothing.
  *
  * @param sequence continues across terms. It is zero, like {@code term}, for the object that release 0.4.0 overwrites.
+ * @param isUpgradeVersion whether it was written below feature level 5, to a directory that release 0.4.0 ignores
  */
-public record RunVersion(String runId, long term, long sequence) implements Comparable<RunVersion> {
+public record RunVersion(String runId, long term, long sequence, boolean isUpgradeVersion)
+        implements Comparable<RunVersion> {
     private static final Pattern NAME =
             Pattern.compile("(" + GroupBackup.RUN_ID_REGEX + ")(?:_([0-7][0-9a-f]{15})_(\\d{16}))?");
     private static final Comparator<RunVersion> ORDER = Comparator.comparing(RunVersion::runId)
@@ -21,18 +23,23 @@ public record RunVersion(String runId, long term, long sequence) implements Comp
     private static final int MIN_SUCCESSOR_COUNT = 4;
 
     /** Returns nothing for a foreign file. */
-    static Optional<RunVersion> parseName(String name) {
+    static Optional<RunVersion> parseName(String name, boolean isUpgradeVersion) {
         Matcher matcher = NAME.matcher(name);
         if (!matcher.matches()) {
             return Optional.empty();
         }
         return Optional.of(
                 matcher.group(2) == null
-                        ? new RunVersion(matcher.group(1), 0, 0)
+                        ? createVersionZero(matcher.group(1))
                         : new RunVersion(
                                 matcher.group(1),
                                 Long.parseLong(matcher.group(2), 16),
-                                Long.parseLong(matcher.group(3))));
+                                Long.parseLong(matcher.group(3)),
+                                isUpgradeVersion));
+    }
+
+    public static RunVersion createVersionZero(String runId) {
+        return new RunVersion(runId, 0, 0, false);
     }
 
     public String getName() {

@@ -23,18 +23,25 @@ public final class Verification {
     /** {@code problems} names the missing and damaged objects, up to a limit. */
     public record Result(long objectCount, long sizeBytes, List<String> problems) {}
 
+    private final boolean marksDamage;
     private final LongConsumer progress;
     private final AtomicLong objectCount = new AtomicLong();
     private final AtomicLong sizeBytes = new AtomicLong();
     private final List<String> problems = new ArrayList<>();
 
-    private Verification(LongConsumer progress) {
+    private Verification(boolean marksDamage, LongConsumer progress) {
+        this.marksDamage = marksDamage;
         this.progress = progress;
     }
 
-    /** {@code progress} receives the number of bytes read so far. */
+    /** Only reads. {@code progress} receives the number of bytes read so far. */
     public static Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
-        Verification verification = new Verification(progress);
+        return verifyBackup(backup, false, progress);
+    }
+
+    /** With {@code marksDamage} it writes damage markers, which make a running cluster send those blocks again */
+    public static Result verifyBackup(ClusterBackup backup, boolean marksDamage, LongConsumer progress) {
+        Verification verification = new Verification(marksDamage, progress);
         List<Integer> groups = backup.listGroups();
         verification.verifyObject(() -> backup.readDescriptorObject().getSerializedSize());
         verification.verifyObjects(
@@ -102,7 +109,19 @@ public final class Verification {
             GroupBackup.listBlockIds(manifest).forEach(blockIds::add);
             return manifest.getSerializedSize();
         }));
-        verifyObjects(blockIds.stream(), id -> group.readBlock(id).length);
+        verifyObjects(blockIds.stream(), id -> verifyBlock(group, id));
+    }
+
+    private int verifyBlock(GroupBackup group, String id) {
+        try {
+            return group.readBlock(id).length;
+        } catch (BackupException.DamagedException e) {
+            addProblem(e);
+            if (marksDamage && group.isBlockDamaged(id)) {
+                group.putDamageMarker(id);
+            }
+            return 0;
+        }
     }
 
     private <T> void verifyObjects(Stream<T> objects, ToLongFunction<T> reader) {

@@ -5,16 +5,20 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.commons.io.FileUtils;
 import org.mailrewind.backup.catalog.ClusterBackup;
 import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
 import org.mailrewind.backup.proto.GroupSource;
 import org.mailrewind.backup.proto.LogBatch;
@@ -34,6 +38,8 @@ import org.slf4j.LoggerFactory;
 public record GroupReplay(ClusterBackup cluster, GroupSource source, OptionalLong timeMs, LongConsumer onDownload) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupReplay.class);
     private static final int DOWNLOAD_CONCURRENCY = 4;
+
+    private record Download(LogRange range, Supplier<LogBatch> batch) {}
 
     /** The source's checkpoint is missing or damaged, so the next source may succeed. */
     public static final class CheckpointException extends BackupException {
@@ -64,21 +70,32 @@ public record GroupReplay(ClusterBackup cluster, GroupSource source, OptionalLon
         installCheckpoint(backup, stateMachine, downloadDirectory);
         long index =
                 Math.max(stateMachine.getAppliedIndex(), source.getCheckpoint().getIndex());
-        Iterator<Supplier<LogBatch>> batches = LogCoverage.listRanges(backup, source.getRun(), index).stream()
-                .gather(Gatherers.mapConcurrent(DOWNLOAD_CONCURRENCY, range -> prefetchBatch(backup, range)))
-                .iterator();
+        Set<LogRange> ranges =
+                backup.listLogRanges(source.getRun().getId(), index).collect(Collectors.toCollection(HashSet::new));
+        long coveredIndex = index;
+        Iterator<Download> batches = prefetchBatches(backup, ranges, coveredIndex);
         long endMs = timeMs.orElse(Long.MAX_VALUE);
         long completeMs = 0;
         while (batches.hasNext()) {
             LogBatch batch;
+            Download download = batches.next();
             try {
-                batch = batches.next().get();
+                batch = download.batch().get();
             } catch (BackupException.DamagedException e) {
                 if (completeMs >= endMs) {
                     break; // None of its entries was acknowledged before the instant.
                 }
-                throw e;
+                // Another leader's batch may cover the same entries.
+                ranges.remove(download.range());
+                long nextIndex = coveredIndex + 1;
+                if (ranges.stream()
+                        .noneMatch(range -> range.firstIndex() <= nextIndex && nextIndex <= range.lastIndex())) {
+                    throw e;
+                }
+                batches = prefetchBatches(backup, ranges, coveredIndex);
+                continue;
             }
+            coveredIndex = batch.getLastIndex();
             completeMs = Math.max(completeMs, batch.getCompleteMs());
             onDownload.accept(batch.getSerializedSize());
             for (LogBatch.Command command : batch.getCommandsList()) {
@@ -115,8 +132,15 @@ public record GroupReplay(ClusterBackup cluster, GroupSource source, OptionalLon
         }
     }
 
+    private Iterator<Download> prefetchBatches(GroupBackup backup, Set<LogRange> ranges, long index) {
+        return LogCoverage.selectRanges(ranges, index, source.getRun().getLastIndex()).stream()
+                .gather(Gatherers.mapConcurrent(
+                        DOWNLOAD_CONCURRENCY, range -> new Download(range, prefetchBatch(backup, range))))
+                .iterator();
+    }
+
     /** The instant may precede the batch, so its damage counts only when the batch is used. */
-    private Supplier<LogBatch> prefetchBatch(GroupBackup backup, GroupBackup.LogRange range) {
+    private Supplier<LogBatch> prefetchBatch(GroupBackup backup, LogRange range) {
         try {
             LogBatch batch = backup.readLogBatch(source.getRun().getId(), range);
             return () -> batch;

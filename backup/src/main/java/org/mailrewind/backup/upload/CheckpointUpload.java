@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.mailrewind.backup.catalog.GroupBackup;
@@ -20,12 +23,15 @@ import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.CommittedData.CheckpointLinks;
 import org.mailrewind.raft.proto.CheckpointManifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to add a checkpoint to a run. It reuses the blocks of the latest checkpoint and of failed attempts since, which no pruner
  * deletes. Body segments are equal on all replicas, so a new leader repeats none.
  */
 final class CheckpointUpload {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointUpload.class);
     private static final int MAX_PENDING_BLOCK_COUNT = 4;
     private static final long MIN_LOG_BYTES_PER_CHECKPOINT = 256 << 20;
 
@@ -35,6 +41,7 @@ final class CheckpointUpload {
     private final Runnable checkDiskSpace;
     private final Map<String, String> blockIdsByDigest = new HashMap<>();
     private final Deque<CompletableFuture<Void>> pendingBlocks = new ArrayDeque<>();
+    private Map<String, List<String>> damagedIdsByDigest = Map.of();
     private long generation;
 
     /** {@code checkDiskSpace} ends the upload by throwing, unless nothing can be restored without this checkpoint. */
@@ -117,9 +124,12 @@ final class CheckpointUpload {
                 .filter(id -> !id.isEmpty())
                 .flatMap(backup::findManifest)
                 .orElse(Manifest.getDefaultInstance());
+        Set<String> damagedIds = findDamagedBlocks(previous);
+        damagedIdsByDigest = damagedIds.stream().collect(Collectors.groupingBy(GroupBackup::getBlockDigest));
+        Set<String> intactBlockIds = BlockScrub.excludeBlocks(storedBlockIds, damagedIds);
         Stream.concat(
-                        storedBlockIds.stream().filter(id -> GroupBackup.getBlockGeneration(id) == generation),
-                        GroupBackup.listBlockIds(previous).filter(storedBlockIds::contains))
+                        intactBlockIds.stream().filter(id -> GroupBackup.getBlockGeneration(id) == generation),
+                        GroupBackup.listBlockIds(previous).filter(intactBlockIds::contains))
                 .forEach(id -> blockIdsByDigest.put(GroupBackup.getBlockDigest(id), id));
         Manifest.Builder manifest = Manifest.newBuilder();
         for (CheckpointManifest.File file : links.listFiles()) {
@@ -127,7 +137,7 @@ final class CheckpointUpload {
                     .filter(stored -> stored.getName().equals(file.getName())
                             && stored.getSizeBytes() == file.getSize()
                             && stored.getCrc32C() == file.getCrc32C()
-                            && storedBlockIds.containsAll(stored.getBlockIdsList()))
+                            && intactBlockIds.containsAll(stored.getBlockIdsList()))
                     .findFirst();
             Manifest.File uploaded = known.isPresent() ? known.get() : uploadFile(links, file);
             if (uploaded.getCrc32C() != file.getCrc32C()) {
@@ -142,6 +152,20 @@ final class CheckpointUpload {
                     "blocks of " + backup.groupId() + " were deleted while its checkpoint was uploaded");
         }
         return manifest.build();
+    }
+
+    /** A fault of the store seldom damages only one block, so the others of a damaged checkpoint are read before they are reused. */
+    private Set<String> findDamagedBlocks(Manifest previous) {
+        Set<String> damagedIds = new HashSet<>(backup.listDamagedBlockIds());
+        if (GroupBackup.listBlockIds(previous).anyMatch(damagedIds::contains)) {
+            damagedIds.addAll(BlockScrub.markDamagedBlocks(
+                    backup, GroupBackup.listBlockIds(previous).distinct().filter(id -> {
+                        leader.checkLeading();
+                        checkDiskSpace.run();
+                        return !damagedIds.contains(id);
+                    })));
+        }
+        return damagedIds;
     }
 
     /** Blocks beyond the next generation belong to a run that is missing, and may be awaiting their deletion. */
@@ -182,8 +206,24 @@ final class CheckpointUpload {
             }
             String id = GroupBackup.formatBlockId(digest, generation);
             pendingBlocks.add(CompletableFuture.runAsync(
-                    () -> backup.putBlock(id, block), leader.options().blockExecutor()));
+                    () -> {
+                        backup.putBlock(id, block);
+                        damagedIdsByDigest
+                                .getOrDefault(digest, List.of())
+                                .forEach(damagedId -> repairBlock(damagedId, block));
+                    },
+                    leader.options().blockExecutor()));
             return id;
         });
+    }
+
+    /** Only earlier checkpoints need this, so a store that refuses to overwrite an object does not fail the upload. */
+    private void repairBlock(String id, byte[] block) {
+        try {
+            backup.putBlock(id, block);
+            backup.deleteDamageMarker(id);
+        } catch (BackupException e) {
+            LOG.warn("Cannot repair block {} of the backup of {}: {}", id, backup.groupId(), e.getMessage());
+        }
     }
 }

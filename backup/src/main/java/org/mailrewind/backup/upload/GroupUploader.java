@@ -84,7 +84,7 @@ final class GroupUploader {
         return restorableEndMs;
     }
 
-    /** Describes a recent gap, or a checkpoint that lacks an object. */
+    /** Describes a recent gap, or a checkpoint that lacks an intact object. */
     Optional<String> findWarning() {
         if (leader.readMonotonicMs() < gapWarningEndMs) {
             return Optional.of("the backup of " + backup.groupId() + " has a gap; `backup status` shows it");
@@ -92,7 +92,7 @@ final class GroupUploader {
         return Optional.ofNullable(current)
                 .filter(open ->
                         open.getRun().getCheckpointsList().stream().anyMatch(CheckpointSummary::getIsIncomplete))
-                .map(_ -> "the backup lacks objects of a checkpoint of " + backup.groupId()
+                .map(_ -> "the backup lacks intact objects of a checkpoint of " + backup.groupId()
                         + "; `backup verify` names them");
     }
 
@@ -179,6 +179,7 @@ final class GroupUploader {
                     .setId(backup.createRunId(leader.readTimeMs()))
                     .setLastIndex(links.getIndex())
                     .setFinishedGeneration(previous.getRun().getFinishedGeneration())
+                    .setScrubClockMs(previous.getRun().getScrubClockMs())
                     .setFirstKeptId(previous.getRun().getFirstKeptId())
                     .putAllIntactEndMsByRunId(previous.getIntactEnds())
                     .build();
@@ -241,7 +242,8 @@ final class GroupUploader {
         nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
         boolean isAuditDue = nowMs >= nextAuditMs;
         if (isAuditDue) {
-            nextAuditMs = nowMs + MAINTENANCE_INTERVAL_MS * (1 + RunAudit.auditRun(backup, open) / LISTING_PAGE_SIZE);
+            int objectCount = RunAudit.auditRun(backup, open, ids -> BlockScrub.takeDueBlocks(leader, open, ids));
+            nextAuditMs = nowMs + MAINTENANCE_INTERVAL_MS * (1 + objectCount / LISTING_PAGE_SIZE);
         }
         open.deleteObsoleteVersions();
         // A store that refuses writes may be full.

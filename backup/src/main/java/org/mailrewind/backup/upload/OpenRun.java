@@ -129,18 +129,20 @@ final class OpenRun {
     void storeRun() {
         Run updated = updateRun(builder -> builder.setTerm(leader.term())
                 .setRetentionClockMs(leader.retentionClock().readTimeMs()));
-        RunVersion version = leader.options().isUpgradeFinished()
-                ? new RunVersion(
-                        updated.getId(),
-                        leader.term(),
-                        leader.lastSequence()
-                                .accumulateAndGet(
-                                        versions.isEmpty() ? 0 : versions.last().sequence(),
-                                        (own, listed) -> Math.max(own, listed) + 1))
-                : new RunVersion(updated.getId(), 0, 0);
+        RunVersion version = new RunVersion(
+                updated.getId(),
+                leader.term(),
+                leader.lastSequence()
+                        .accumulateAndGet(
+                                versions.isEmpty() ? 0 : versions.last().sequence(),
+                                (own, listed) -> Math.max(own, listed) + 1),
+                !leader.options().isUpgradeFinished());
         leader.checkLeading();
         leader.backup().putRun(version, updated);
         versions.add(version);
+        if (version.isUpgradeVersion()) {
+            leader.backup().putRun(RunVersion.createVersionZero(updated.getId()), updated);
+        }
         stored = new StoredVersion(version, updated);
     }
 

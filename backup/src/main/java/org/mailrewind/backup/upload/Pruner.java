@@ -47,9 +47,11 @@ final class Pruner {
         Set<String> blockIds = backup.listBlockIds();
         List<String> manifestIds = backup.listManifestIds();
         List<String> logRunIds = backup.listLogRunIds();
+        Set<String> damagedIds = backup.listDamagedBlockIds();
         leader.confirmLeadership();
 
-        RunCatalog remaining = stored.expireBefore(findFirstKeptId(stored, blockIds));
+        RunCatalog remaining =
+                stored.expireBefore(findFirstKeptId(stored, BlockScrub.excludeBlocks(blockIds, damagedIds)));
         open.updateRun(run -> run.getFirstKeptId().compareTo(remaining.firstKeptId()) >= 0
                 ? run
                 : RunCatalog.dropExpiredCheckpoints(run.build(), remaining.firstKeptId()).toBuilder()
@@ -64,20 +66,21 @@ final class Pruner {
         manifestIds.stream().filter(isManifestUnused).forEach(backup::deleteManifest);
         deleteBlocks(
                 catalog, manifestIds.stream().filter(isManifestUnused.negate()).toList(), blockIds, maxGeneration);
+        BlockScrub.excludeBlocks(damagedIds, blockIds).forEach(backup::deleteDamageMarker);
         deleteVersions(catalog);
         return catalog.firstKeptId().equals(remaining.firstKeptId());
     }
 
     /** Returns the latest complete checkpoint before the cutoff. All that precedes it has expired, even if it is missing now. */
-    private String findFirstKeptId(RunCatalog catalog, Set<String> blockIds) {
-        return catalog.runs().stream()
+    private String findFirstKeptId(RunCatalog catalog, Set<String> intactBlockIds) {
+        return catalog.listValidRuns().stream()
                 .flatMap(run -> run.getCheckpointsList().stream()
                         .filter(checkpoint -> checkpoint.getRetentionClockMs() <= cutoffMs
                                 && checkpoint.getTimeMs() <= run.getCompleteMs())
                         .map(checkpoint -> GroupBackup.getManifestId(run, checkpoint)))
                 .filter(id -> id.compareTo(catalog.firstKeptId()) > 0)
                 .sorted(Comparator.reverseOrder())
-                .filter(id -> RunAudit.isCheckpointComplete(backup, id, blockIds))
+                .filter(id -> RunAudit.isCheckpointComplete(backup, id, intactBlockIds))
                 .findFirst()
                 .orElse("");
     }
@@ -151,7 +154,8 @@ final class Pruner {
     private void deleteVersions(RunCatalog catalog) {
         Map<String, RunVersion> latestByRunId = new HashMap<>();
         catalog.versions().forEach(version -> latestByRunId.put(version.runId(), version));
-        for (RunVersion version : catalog.versions()) {
+        // Upgrade versions are listed only while version zero exists.
+        for (RunVersion version : catalog.versions().reversed()) {
             if (catalog.isRunExpired(version.runId())
                     || version.isObsoletedBy(latestByRunId.getOrDefault(version.runId(), version))) {
                 backup.deleteRun(version);

@@ -1,9 +1,11 @@
 package org.mailrewind.backup.upload;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
@@ -22,24 +24,28 @@ final class RunAudit {
 
     /**
      * Marks the checkpoints that lack an object, unmarks those whose objects have returned, and abandons a run whose latest instant
-     * lacks a log batch. Of the earlier checkpoints, only the manifests are checked.
+     * lacks a log batch. Of the earlier checkpoints, only the manifests are checked, unless a block is damaged.
      *
+     * @param blockSelector receives the listed blocks, and returns those to read
      * @return the number of listed objects
      */
-    static int auditRun(GroupBackup backup, OpenRun open) {
+    static int auditRun(GroupBackup backup, OpenRun open, Function<Set<String>, List<String>> blockSelector) {
         long lastIndex = open.advanceAuditedIndex();
         Run run = open.getRun();
         if (run.getCheckpointsCount() == 0) {
             return 0;
         }
         List<String> manifestIds = backup.listManifestIds();
-        Set<String> blockIds = backup.listBlockIds();
+        Set<String> listedBlockIds = backup.listBlockIds();
+        Set<String> damagedIds = new HashSet<>(backup.listDamagedBlockIds());
+        damagedIds.addAll(BlockScrub.markDamagedBlocks(backup, blockSelector.apply(listedBlockIds).stream()));
+        Set<String> blockIds = BlockScrub.excludeBlocks(listedBlockIds, damagedIds);
         Map<String, Boolean> isIncompleteById = new HashMap<>();
         CheckpointSummary start = run.getCheckpointsList().getLast();
         boolean hasLaterComplete = false;
         for (CheckpointSummary checkpoint : run.getCheckpointsList().reversed()) {
             String id = GroupBackup.getManifestId(run, checkpoint);
-            boolean isComplete = (hasLaterComplete && !checkpoint.getIsIncomplete())
+            boolean isComplete = (hasLaterComplete && !checkpoint.getIsIncomplete() && damagedIds.isEmpty())
                     ? manifestIds.contains(id) || backup.findManifest(id).isPresent()
                     : isCheckpointComplete(backup, id, blockIds);
             if (isComplete && !hasLaterComplete) {
@@ -69,7 +75,7 @@ final class RunAudit {
                             run,
                             needed.stream().takeWhile(ranges::contains).toList())));
         }
-        return blockIds.size() + ranges.size();
+        return listedBlockIds.size() + ranges.size();
     }
 
     /** Returns the latest instant that {@code ranges} are known to cover, or zero. */

@@ -21,6 +21,12 @@ record UploadOptions(
         Supplier<ClusterDescriptor> cluster,
         Executor blockExecutor) {
     private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofDays(1);
+    private static final Duration MAX_SCRUB_PERIOD = Duration.ofDays(15);
+
+    /** A checkpoint's blocks are read before the retention lets the previous checkpoint expire. */
+    long getScrubPeriodMs() {
+        return Math.min(MAX_SCRUB_PERIOD.toMillis(), retention.toMillis() / 2);
+    }
 
     long getCheckpointIntervalMs() {
         return Math.min(MAX_CHECKPOINT_INTERVAL.toMillis(), retention.toMillis() / 2);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,11 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.TimeRange;
+import org.mailrewind.backup.catalog.Verification;
+import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.upload.MemoryStore.Method;
 
 /** A missing or damaged object is named, and costs only the instants that need it. */
@@ -136,6 +141,81 @@ final class LostObjectTest extends StoreFixture {
                 .toList());
 
         assertRestores(timeMs);
+        assertRestoresEverything();
+    }
+
+    @Test
+    void damagedBlockThatAllCheckpointsShareIsRepairedByTheScrub() throws IOException {
+        long timeMs = runCycles(3);
+        damageObjects(store.listNames("/blocks/").stream()
+                .filter(name -> name.contains(getTableDigest(0)))
+                .toList());
+
+        // The scrub continues across changes of term.
+        for (int count = 0; count < 8; count++) {
+            electLeader(0);
+            runCycles(5);
+        }
+
+        assertThat(listProblems()).isEmpty();
+        assertThat(store.listNames("/damaged/")).isEmpty();
+        assertThat(uploader.findWarning()).isEmpty();
+        assertRestores(timeMs);
+        assertRestoresEverything();
+    }
+
+    private String getTableDigest(int node) {
+        return backup.store().computeDigest(("node " + node).getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void damageThatAVerificationFindsIsReplacedInAStoreThatRefusesOverwrites() throws IOException {
+        runCycles(3);
+        damageObjects(store.listNames("/blocks/"));
+        interceptor = (method, name, effect) -> {
+            if (method == Method.PUT && store.objects().containsKey(name)) {
+                throw new BackupException("cannot overwrite " + name);
+            }
+            effect.run();
+        };
+
+        assertThat(Verification.verifyBackup(backup, true, _ -> {}).problems()).hasSize(2);
+
+        assertRestores(runCycles(3));
+    }
+
+    @Test
+    void damagedCheckpointKeepsItsPredecessor() throws IOException {
+        runCycles(3);
+        List<String> earlierBlocks = store.listNames("/blocks/");
+        runCycles(CHECKPOINT_INTERVAL);
+        checkDiskSpace = () -> {
+            throw new BackupException("this node lacks disk space");
+        };
+        damageObjects(store.listNames("/blocks/").stream()
+                .filter(name -> !earlierBlocks.contains(name))
+                .toList());
+
+        runCycles(RETENTION.multipliedBy(2));
+
+        assertRestoresEverything();
+        assertThat(uploader.findWarning()).isPresent();
+    }
+
+    @Test
+    void restoreReadsAnOverlappingBatchInsteadOfADamagedOne() throws IOException {
+        runCycles(5);
+        GroupBackup objects = backup.getGroup(SimulatedGroup.GROUP);
+        String runId = objects.readCatalog().runs().getFirst().getId();
+        objects.putLogBatch(
+                runId,
+                objects.readLogBatch(runId, new LogRange(4, 4)).toBuilder()
+                        .mergeFrom(objects.readLogBatch(runId, new LogRange(5, 5)))
+                        .setFirstIndex(4)
+                        .build());
+
+        damageObjects(store.listNames(GroupBackup.formatNumber(5) + "-" + GroupBackup.formatNumber(4)));
+
         assertRestoresEverything();
     }
 

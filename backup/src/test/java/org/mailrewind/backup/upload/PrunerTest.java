@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
@@ -16,6 +21,7 @@ import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.upload.MemoryStore.Method;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.raft.fence.Epochs;
 
 final class PrunerTest extends StoreFixture {
     /** Returns the manifests of {@code count} new checkpoints, which are one interval apart. */
@@ -243,6 +249,57 @@ final class PrunerTest extends StoreFixture {
         assertThat(backup.listRestorableRanges()).hasSize(1);
         assertThat(getStartMs()).isGreaterThan(firstMs);
         assertRestores(lastMs);
+    }
+
+    @Test
+    void lateWriteDuringAnUpgradeHidesNoInstant() throws IOException {
+        group.featureLevel = FeatureLevel.RELEASE_0_4;
+        runCycles(3);
+        String name = store.listNames("/runs/").getFirst();
+        byte[] content = store.objects().get(name);
+        long timeMs = runCycles(3);
+
+        store.objects().put(name, content);
+
+        assertRestores(timeMs);
+    }
+
+    @Test
+    void laterTermOfThePreviousReleaseOutranksUpgradeVersions() throws IOException {
+        group.featureLevel = FeatureLevel.RELEASE_0_4;
+        runCycles(3);
+        List<String> names = store.listNames("/upgrade-runs/");
+        Map<String, byte[]> versions =
+                names.stream().collect(Collectors.toMap(Function.identity(), store.objects()::get));
+        electLeader(1);
+        long timeMs = runCycles(3);
+
+        store.listNames("/upgrade-runs/").forEach(store.objects()::remove);
+        store.objects().putAll(versions);
+
+        assertRestores(timeMs);
+    }
+
+    @Test
+    void discardedHistoryNeitherHidesNorExpiresTheRecoveredOne(@TempDir Path directory) throws IOException {
+        SimulatedGroup discarded = new SimulatedGroup(directory, RETENTION);
+        group.term = Epochs.createFirstTerm(0);
+        electLeader(0);
+        runCycles(3);
+        GroupUploader outdated = discarded.electLeader(backup, 1);
+        discarded.advanceTime(group.nowMs - discarded.nowMs);
+
+        for (long count = RETENTION.multipliedBy(2).dividedBy(CYCLE); count > 0; count--) {
+            runCycles(1);
+            discarded.advanceTime(CYCLE.toMillis());
+            discarded.commitCommand();
+            outdated.uploadLog();
+            outdated.uploadCheckpointIfDue(checkDiskSpace);
+            outdated.maintainStoreIfDue();
+        }
+
+        assertRestoresEverything();
+        assertRestores(group.nowMs - RETENTION.toMillis());
     }
 
     @Test

@@ -42,12 +42,12 @@ final class SimulatedGroup {
 
     long nowMs = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     long monotonicMs;
+    long term;
     FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     private final Path directory;
     private final Duration retention;
     private final List<Long> commands = new ArrayList<>();
-    private long term;
     private long firstIndex = 1;
     private int checkpointIndex;
 
