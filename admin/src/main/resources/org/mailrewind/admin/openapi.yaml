@@ -32,6 +32,8 @@ paths:
   /api/v1/cluster:
     get:
       summary: Cluster status. It asks every node directly, so it works without the coordinator.
+      parameters:
+        - {name: survey, in: query, schema: {type: boolean, default: true}, description: "`false` asks no other node, and returns only `feature_level`"}
       responses: {"200": {$ref: "#/components/responses/ClusterStatus"}}
   /api/v1/cluster/nodes:
     post:

@@ -274,6 +274,16 @@ class AdminServerTest {
     }
 
     @Test
+    void featureLevelIsAvailableWithoutASurvey() throws Exception {
+        JsonNode status = parse(send("GET /api/v1/cluster?survey=false", READER, ""));
+        assertThat(status.fieldNames()).toIterable().containsExactly("feature_level");
+        assertThat(status.get("feature_level"))
+                .isEqualTo(parse(send("GET /api/v1/cluster", READER, "")).get("feature_level"));
+        assertThat(send("GET /api/v1/cluster?survey=no", READER, "").statusCode())
+                .isEqualTo(400);
+    }
+
+    @Test
     void clusterStatusNamesLeaderlessShards() throws Exception {
         JsonNode status = parse(send("GET /api/v1/cluster", READER, ""));
         assertThat(status.path("healthy").asBoolean(true)).isFalse();

@@ -3,6 +3,7 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
+import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Fields;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
@@ -24,11 +25,21 @@ import org.mailrewind.rpc.NodeAddress;
 /** Cluster status and membership changes. */
 public record ClusterRoutes(Backend backend, StorageAgent agent) {
     public void register(Router router) {
-        router.addQuery("/cluster", _ -> describeCluster());
+        router.addQuery("/cluster", this::getCluster);
         router.addAction("POST", "/cluster/init", this::initializeCluster);
         router.addAction("POST", "/cluster/nodes", this::addNode);
         router.addAction("POST", "/cluster/nodes/{name}/drain", this::drainNode);
         router.addAction("DELETE", "/cluster/nodes/{name}", this::removeNode);
+    }
+
+    private JsonNode getCluster(Request request) {
+        return switch (request.findParameter("survey").orElse("true")) {
+            case "true" -> describeCluster();
+            case "false" ->
+                Json.createObject()
+                        .put("feature_level", backend.getFeatureLevel().getNumber());
+            default -> throw ApiException.invalid("the query parameter 'survey' must be true or false");
+        };
     }
 
     private JsonNode describeCluster() {

@@ -129,7 +129,9 @@ public final class AdminClient {
 
     /** Returns whether the cluster has reached {@code level}. */
     public boolean hasFeatureLevel(FeatureLevel level) throws IOException, InterruptedException {
-        return get(Resource.of("cluster")).path("feature_level").asInt() >= level.getNumber();
+        // A survey waits for every node. A node of an earlier release ignores the parameter.
+        ObjectNode status = get(Resource.of("cluster").with("survey", "false"));
+        return status.path("feature_level").asInt() >= level.getNumber();
     }
 
     /** Receives the pages of a listing, in order. */

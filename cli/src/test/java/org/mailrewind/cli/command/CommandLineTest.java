@@ -208,6 +208,16 @@ class CommandLineTest {
     }
 
     @Test
+    void undoStartsWithoutASurveyOfTheNodes() {
+        addReply(200, "{'feature_level': " + FeatureLevel.LATEST.getNumber() + "}");
+        addReply(200, "{'id': 'u1', 'state': 'committed'}");
+        assertThat(execute("undo", "run", "--to", "1h", "--yes", "--json")).isZero();
+        assertThat(requests)
+                .extracting(Request::target)
+                .containsExactly("/api/v1/cluster?survey=false", "/api/v1/undo/run");
+    }
+
+    @Test
     void aFrozenNodeIsSkipped() throws IOException {
         try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             writeClientFile("'http://127.0.0.1:" + frozen.getLocalPort() + "', ");
