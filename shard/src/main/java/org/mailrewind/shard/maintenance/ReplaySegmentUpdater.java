@@ -46,6 +46,7 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
     private final Map<ShardAccess, Coverage> coverageByReplica = new ConcurrentHashMap<>();
     private final Collection<? extends ShardAccess> replicas;
     private final Path directory;
+    private final BackgroundDeferral deferral;
     private final Set<ShardAccess> busyReplicas = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
@@ -59,6 +60,7 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
             MeterRegistry registry) {
         this.replicas = replicas;
         this.directory = directory;
+        this.deferral = deferral;
         registry.gauge("mailrewind.replay.segments.bytes", this, updater -> updater.sumCoverage(Coverage::sizeBytes));
         registry.gauge(
                 "mailrewind.replay.segments.missing.verbs",
@@ -96,6 +98,10 @@ public final class ReplaySegmentUpdater implements AutoCloseable {
 
     /** A replica that needs several segments takes turns with the others. */
     private void runUpdate(ShardAccess replica) {
+        if (deferral.isActive()) {
+            busyReplicas.remove(replica);
+            return;
+        }
         boolean isSegmentDue = tryUpdate(replica, view -> updateSegments(view, replica));
         boolean isIndexDue = tryUpdate(replica, view -> updateTextIndex(view, replica.isLeading()));
         if ((isSegmentDue || isIndexDue) && !executor.isShutdown()) {

@@ -9,14 +9,37 @@ class BackgroundDeferralTest {
     private final BackgroundDeferral deferral = new BackgroundDeferral();
 
     @Test
-    void shortUndoDefersEveryRunUntilItEnds() {
-        assertThat(countRuns(true, 25)).isZero();
+    void deferralSpansTheWaitBetweenTwoPhases() {
+        assertThat(countRuns(true, 6)).isZero();
+        assertThat(countRuns(false, 5)).isZero();
+        assertThat(countRuns(true, 6)).isZero();
+    }
+
+    @Test
+    void shortUndoCausesAShortDeferral() {
+        assertThat(countRuns(true, 1)).isZero();
         assertThat(countRuns(false, 5)).isEqualTo(5);
     }
 
     @Test
+    void extensionIsBounded() {
+        assertThat(countRuns(true, 40)).isZero();
+        assertThat(countRuns(false, 14)).isZero();
+        assertThat(countRuns(false, 5)).isEqualTo(5);
+    }
+
+    @Test
+    void repeatedUndosLeaveHalfOfTheRuns() {
+        int runCount = 0;
+        for (int undo = 0; undo < 200; undo++) {
+            runCount += countRuns(true, 3) + countRuns(false, 2);
+        }
+        assertThat(runCount).isBetween(465, 500);
+    }
+
+    @Test
     void longUndoLeavesHalfOfTheRuns() {
-        assertThat(countRuns(true, 1000)).isBetween(480, 500);
+        assertThat(countRuns(true, 1000)).isBetween(465, 500);
     }
 
     private int countRuns(boolean isUndoRunning, int seconds) {
