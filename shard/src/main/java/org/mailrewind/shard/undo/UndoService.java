@@ -14,9 +14,9 @@ import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.replica.NodeResources;
-import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.shard.undo.pacing.LoadSampler;
 import org.mailrewind.shard.undo.pacing.Pacer;
+import org.mailrewind.shard.undo.pacing.WorkerThreads;
 import org.mailrewind.shard.undo.rescan.ScannerOptions;
 import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.worker.ShardContext;
@@ -39,8 +39,10 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
         scanner = new SpamScanner(scannerOptions);
         ScheduledExecutorService leader = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("undo-leader").daemon().factory());
-        ExecutorService workers =
-                Executors.newFixedThreadPool(options.workerCount(), BackgroundThreads.createFactory("undo-worker-"));
+        ScheduledExecutorService policyTimer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("undo-policy").daemon().factory());
+        WorkerThreads workerThreads = new WorkerThreads(policyTimer);
+        ExecutorService workers = Executors.newFixedThreadPool(options.workerCount(), workerThreads);
         ExecutorService urgent = Executors.newFixedThreadPool(
                 URGENT_THREAD_COUNT,
                 Thread.ofPlatform().name("undo-urgent-", 0).daemon().factory());
@@ -49,11 +51,11 @@ public final class UndoService implements ShardUndo.Factory, AutoCloseable {
                 .description("The share of the undo workers that may run, given the node's load")
                 .register(registry);
         leader.scheduleWithFixedDelay(
-                new LoadSampler(pacer, NodeResources.getRequestTimer(registry)),
+                new LoadSampler(pacer, NodeResources.getRequestTimer(registry), workerThreads),
                 LoadSampler.INTERVAL_MS,
                 LoadSampler.INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
-        ownedExecutors = List.of(leader, workers, urgent);
+        ownedExecutors = List.of(leader, workers, urgent, policyTimer);
         resources = UndoResources.create(
                 options, new UndoResources.Threads(leader, workers, urgent), pacer, MemoryBudget.PROCESS, registry);
     }

@@ -13,10 +13,12 @@ public final class LoadSampler implements Runnable {
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Pacer pacer;
     private final Timer requests;
+    private final WorkerThreads workers;
     private Pacer.Sample previous;
 
-    public LoadSampler(Pacer pacer, Timer requests) {
+    public LoadSampler(Pacer pacer, Timer requests, WorkerThreads workers) {
         this.pacer = pacer;
+        this.workers = workers;
         this.requests = requests;
         previous = readTotals();
     }
@@ -29,7 +31,8 @@ public final class LoadSampler implements Runnable {
                 totals.processCpuNanos() - previous.processCpuNanos(),
                 totals.coreCount(),
                 totals.requestCount() - previous.requestCount(),
-                totals.latencySumMs() - previous.latencySumMs()));
+                totals.latencySumMs() - previous.latencySumMs(),
+                totals.areWorkersPreemptible()));
         previous = totals;
     }
 
@@ -40,6 +43,7 @@ public final class LoadSampler implements Runnable {
                 system.getProcessCpuTime(),
                 Runtime.getRuntime().availableProcessors(),
                 requests.count(),
-                requests.totalTime(TimeUnit.MILLISECONDS));
+                requests.totalTime(TimeUnit.MILLISECONDS),
+                workers.arePreemptible());
     }
 }

@@ -9,14 +9,22 @@ import java.util.function.LongSupplier;
  * <p>The workers' time is charged against one allowance, the average number of them that may run. The allowance
  * follows the CPU time of the whole process, so it also accounts for applying cutovers, and for the flushes, the garbage
  * collection and the compilation that an undo causes. It falls while clients are twice as slow as they were without an undo,
- * which covers disks and other processes. See journal/design/undo-pacer.md.
+ * which covers disks and other processes, unless the workers are {@linkplain WorkerThreads#arePreemptible preemptible}. See journal/design/undo-pacer.md.
  */
 public final class Pacer {
     /** What the node did during one sampling interval. */
     public record Sample(
-            long durationNanos, long processCpuNanos, int coreCount, long requestCount, double latencySumMs) {}
+            long durationNanos,
+            long processCpuNanos,
+            int coreCount,
+            long requestCount,
+            double latencySumMs,
+            boolean areWorkersPreemptible) {}
 
     private static final double TARGET_UTILIZATION = 0.85;
+
+    /** Below 1, because a cgroup's exhausted quota stops every thread, whatever its priority. */
+    private static final double PREEMPTIBLE_TARGET_UTILIZATION = 0.95;
 
     /** The share of the cores that an undo always gets, so that it also ends on an overloaded node. */
     private static final double MIN_CORE_SHARE = 0.4;
@@ -88,8 +96,11 @@ public final class Pacer {
             referenceLatencyMs += REFERENCE_GAIN * (latencyMs - referenceLatencyMs);
         }
         double otherCores = (double) (sample.processCpuNanos() - chargedNanos) / sample.durationNanos();
-        double next = allowance + ALLOWANCE_GAIN * (TARGET_UTILIZATION * sample.coreCount() - otherCores - allowance);
-        if (isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
+        double utilization = sample.areWorkersPreemptible() ? PREEMPTIBLE_TARGET_UTILIZATION : TARGET_UTILIZATION;
+        double next = allowance + ALLOWANCE_GAIN * (utilization * sample.coreCount() - otherCores - allowance);
+        if (!sample.areWorkersPreemptible()
+                && isBusy()
+                && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
             next = Math.min(next, allowance * DECREASE_FACTOR);
         }
         allowance =

@@ -15,6 +15,7 @@ class PacerTest {
     private static final double USUAL_LATENCY_MS = 5;
 
     private long nowNanos;
+    private boolean areWorkersPreemptible;
 
     @ParameterizedTest
     @CsvSource({"4, 1, 2.4", "8, 2, 4.8", "32, 2, 25.2", "32, 0, 27.2"})
@@ -48,6 +49,12 @@ class PacerTest {
         assertThat(measureUndoCores(8, 0, 3 * USUAL_LATENCY_MS)).isCloseTo(3.2, withinPercentage(5));
     }
 
+    @Test
+    void preemptibleWorkersFillTheCoresAlthoughClientsAreSlow() {
+        areWorkersPreemptible = true;
+        assertThat(measureUndoCores(8, 2, 3 * USUAL_LATENCY_MS)).isCloseTo(5.6, withinPercentage(5));
+    }
+
     /** Simulates one worker per core, with quanta of 1 ms, and returns how many ran on average in the last interval. */
     private double measureUndoCores(int coreCount, double liveCores, double latencyMs) {
         Pacer pacer = new Pacer(coreCount, () -> nowNanos);
@@ -68,8 +75,9 @@ class PacerTest {
         return undoCores;
     }
 
-    private static Pacer.Sample createSample(int coreCount, double usedCores, double latencyMs) {
+    private Pacer.Sample createSample(int coreCount, double usedCores, double latencyMs) {
         long durationNanos = INTERVAL_MS * MILLISECOND;
-        return new Pacer.Sample(durationNanos, (long) (usedCores * durationNanos), coreCount, 1, latencyMs);
+        return new Pacer.Sample(
+                durationNanos, (long) (usedCores * durationNanos), coreCount, 1, latencyMs, areWorkersPreemptible);
     }
 }
