@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.CutoverPart;
@@ -12,12 +13,15 @@ import org.mailrewind.shard.undo.state.CutoverOutcome;
 
 /**
  * Logs a shard's parts, many to a command. Live requests queue behind a command on the apply thread, so commands are
- * small and few are in the log at a time. Their rate follows that of the paced workers that build the parts.
+ * small, and their number in the log follows their round trip. Their rate follows that of the paced workers that build the parts.
  */
 final class CutoverSequencer {
     private static final int MAX_COMMAND_ROW_COUNT = 1024;
     private static final int MAX_COMMAND_BYTES = 128 << 10;
-    private static final int MAX_PENDING_COMMAND_COUNT = 2;
+    private static final int MIN_WINDOW_COMMAND_COUNT = 2;
+    private static final int MAX_WINDOW_COMMAND_COUNT = 12;
+    /** Several times what applying a full command takes, so a window's commands add only a fraction to a round trip. */
+    private static final long ROUND_TRIP_NANOS_PER_COMMAND = TimeUnit.MILLISECONDS.toNanos(6);
 
     private final StepContext step;
     private final BiConsumer<MailboxId, CutoverOutcome> listener;
@@ -26,6 +30,7 @@ final class CutoverSequencer {
     private long waitingRowCount;
     private long waitingBytes;
     private int pendingCommandCount;
+    private int windowCommandCount = MIN_WINDOW_COMMAND_COUNT;
 
     CutoverSequencer(
             StepContext step,
@@ -44,7 +49,7 @@ final class CutoverSequencer {
 
     /** Returns whether the next commands are full. Further parts would only wait, and be likelier to conflict. */
     boolean isFull() {
-        return fillsCommands(MAX_PENDING_COMMAND_COUNT);
+        return fillsCommands(MIN_WINDOW_COMMAND_COUNT);
     }
 
     private boolean fillsCommands(long commandCount) {
@@ -56,16 +61,23 @@ final class CutoverSequencer {
     void logWaitingParts() {
         while (pendingCommandCount == 0
                 ? !waiting.isEmpty()
-                : pendingCommandCount < MAX_PENDING_COMMAND_COUNT && fillsCommands(1)) {
+                : pendingCommandCount < windowCommandCount && fillsCommands(1)) {
             logParts(takeParts());
         }
     }
 
+    /** Returns how many commands may be pending, so that a long round trip does not limit their rate. */
+    private static int computeWindow(long roundTripNanos) {
+        return Math.clamp(
+                roundTripNanos / ROUND_TRIP_NANOS_PER_COMMAND, MIN_WINDOW_COMMAND_COUNT, MAX_WINDOW_COMMAND_COUNT);
+    }
+
     private void logParts(List<CutoverPart> parts) {
         pendingCommandCount++;
+        long startNanos = step.resources().pacer().getNanos();
         step.logCommand(
                 CutoverApplier.createCommand(step.state().getRepair().getUndo(), parts),
-                outcomes -> endCommand(parts, outcomes),
+                outcomes -> endCommand(parts, outcomes, startNanos),
                 failure -> failCommand(parts, failure));
     }
 
@@ -96,8 +108,9 @@ final class CutoverSequencer {
         return parts;
     }
 
-    private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes) {
+    private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes, long startNanos) {
         pendingCommandCount--;
+        windowCommandCount = computeWindow(step.resources().pacer().getNanos() - startNanos);
         for (int index = 0; index < parts.size(); index++) {
             listener.accept(new MailboxId(parts.get(index).getMailbox()), outcomes.get(index));
         }
