@@ -35,6 +35,9 @@ public record AppliedUndos(long lastUndo, long lastCutover, long lastClosedUndo,
      * @param firstOpenUndo the lowest undo that can still cut a mailbox of the shard over; at most {@code undo}
      */
     public AppliedUndos withCutover(long undo, long firstOpenUndo) {
+        if (laterUndos.isEmpty() && undo == Math.max(lastClosedUndo + 1, firstOpenUndo)) {
+            return new AppliedUndos(undo, Math.max(lastCutover + 1, undo), undo, List.of());
+        }
         NavigableSet<Long> undos = new TreeSet<>(laterUndos);
         undos.add(undo);
         long closedUndo = Math.max(lastClosedUndo, firstOpenUndo - 1);

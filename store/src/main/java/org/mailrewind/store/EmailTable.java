@@ -298,10 +298,11 @@ public final class EmailTable {
 
     /** Reads in one batch the rows for which {@link #updateUsage} is about to be called. */
     public void prefetchEmails(List<EmailId> ids) {
-        List<byte @Nullable []> values = AdjacentRows.getAll(
-                rows,
-                STATE,
-                ids.stream().map(id -> Keys.of(mailbox, Keys.EMAIL, id.value())).toList());
+        List<byte[]> keys = new ArrayList<>(ids.size());
+        for (EmailId id : ids) {
+            keys.add(Keys.of(mailbox, Keys.EMAIL, id.value()));
+        }
+        List<byte @Nullable []> values = AdjacentRows.getAll(rows, STATE, keys);
         for (int index = 0; index < ids.size(); index++) {
             byte[] value = values.get(index);
             if (value != null) {

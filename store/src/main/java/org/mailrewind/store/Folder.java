@@ -183,6 +183,30 @@ public final class Folder {
         return this;
     }
 
+    /** Returns the {@link #lastChangePosition} of an encoded folder. */
+    public static long readLastChangePosition(byte[] row) {
+        return seekLastChangePosition(row).readVarint();
+    }
+
+    /** Returns an encoded folder with another {@link #lastChangePosition}. */
+    public static byte[] replaceLastChangePosition(byte[] row, long position) {
+        Decoder in = seekLastChangePosition(row);
+        Encoder out =
+                new Encoder(row.length + 10).putRaw(row, 0, in.getOffset()).putVarint(position);
+        in.readVarint();
+        return out.putRaw(row, in.getOffset(), row.length - in.getOffset()).build();
+    }
+
+    private static Decoder seekLastChangePosition(byte[] row) {
+        Decoder in = new Decoder(row);
+        in.skip(in.readInt());
+        // The UIDVALIDITY, the next UID and the MODSEQ.
+        for (int index = 0; index < 3; index++) {
+            in.readVarint();
+        }
+        return in;
+    }
+
     public static Folder decode(long id, byte[] value) {
         Decoder in = new Decoder(value);
         Folder folder = new Folder(id, in.readString(), in.readVarint());

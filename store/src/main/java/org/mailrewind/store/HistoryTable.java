@@ -227,11 +227,11 @@ public final class HistoryTable {
         putLayoutEntry(
                 position,
                 stageId,
-                new Encoder()
+                new Encoder(layoutEntry.length + 16)
                         .putRaw(prefix.build().toByteArray())
                         .putRaw(layoutEntry)
                         .build());
-        Encoder completed = new Encoder()
+        Encoder completed = new Encoder(record.length + 32)
                 .putRaw(prefix.setTimeMs(timeMs).build().toByteArray())
                 .putRaw(record);
         return putRow(position, completed.build(), changes, stageId);
@@ -255,7 +255,7 @@ public final class HistoryTable {
                 previousUid = change.uids().getLong(i);
             }
         }
-        byte[] value = new Encoder(record.length + 32)
+        byte[] value = new Encoder(record.length + links.getSizeBytes() + 32)
                 .putVarint(stageId)
                 .putBytes(links.build())
                 .putRaw(record)

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
@@ -32,6 +34,8 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     /** The resolution of the delivery counts. */
     public static final long DELIVERY_BUCKET_MS = 10_000;
 
+    private static final int MAX_CACHED_SALT_RANGE_COUNT = 64;
+
     /** The deliveries of one time bucket whose verdict had this filter version and first folder. */
     public record DeliveryBucket(long startMs, long filterVersion, String folder, long count) {}
 
@@ -39,7 +43,9 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public record StoredFilter(long version, String source, long undo, long acceptedMs, long recoveryEpoch) {}
 
     public final Rows rows;
-    private volatile SaltRange cachedSaltRange = SaltRange.EMPTY;
+
+    /** A few ranges, the latest read first. A mailbox's emails alternate between them. */
+    private volatile List<SaltRange> cachedSaltRanges = List.of();
 
     ShardReader(Rows rows) {
         this.rows = rows;
@@ -70,11 +76,16 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         if (emailId > getCounters().idSaltStartPosition) {
             return getCounters().idSalt;
         }
-        SaltRange range = cachedSaltRange;
-        if (!range.containsPosition(emailId)) {
-            range = SaltRange.readRange(rows, emailId);
-            cachedSaltRange = range;
+        List<SaltRange> cached = cachedSaltRanges;
+        for (SaltRange range : cached) {
+            if (range.containsPosition(emailId)) {
+                return range.salt();
+            }
         }
+        SaltRange range = SaltRange.readRange(rows, emailId);
+        cachedSaltRanges = Stream.concat(Stream.of(range), cached.stream())
+                .limit(MAX_CACHED_SALT_RANGE_COUNT)
+                .toList();
         return range.salt();
     }
 
@@ -444,6 +455,12 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     public @Nullable ByteString findExtensionRow(ByteString key) {
         byte[] value = rows.get(META, getExtensionKey(key));
         return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+    }
+
+    /** Returns the extension's row as {@code parser} decodes it, or null. The result must be immutable, and each key needs one parser. */
+    public <T> @Nullable T findExtensionRecord(ByteString key, Function<ByteString, T> parser) {
+        ByteString value = findExtensionRow(key);
+        return value == null ? null : parser.apply(value);
     }
 
     /** Visits the keys and values of the extension's rows with a prefix, in order, until the visitor returns false. */

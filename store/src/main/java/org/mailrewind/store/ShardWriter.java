@@ -4,8 +4,12 @@ import static org.mailrewind.store.kv.Family.META;
 import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
@@ -26,10 +30,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** Bounds the time that one correction command occupies the apply thread. */
     private static final int MAX_CORRECTED_ROW_COUNT = 1000;
 
+    private static final int MAX_CACHED_RECORD_COUNT = 16;
+
     public final ChangeListener listener;
     public ShardCounters counters;
     private final WriteBuffer buffer;
     private final ReplaySegments replaySegments;
+    private final Map<ByteString, @Nullable Object> extensionRecords = new HashMap<>();
     private RecentWrites recentWrites;
 
     private long entryTimeMs;
@@ -170,6 +177,7 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     /** Discards the changes since the savepoint. Every {@link MailboxWriter} obtained earlier becomes invalid. */
     public void rollBack() {
         buffer.rollBack();
+        extensionRecords.clear();
         counters = ShardCounters.decode(savedCounters);
     }
 
@@ -342,11 +350,36 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         buffer.put(META, Keys.of(Keys.OPERATION, operationId), operation.encode());
     }
 
+    /** Caches the result, because each command of a commit reads the same records. */
+    @Override
+    @SuppressWarnings("unchecked") // A key has one parser.
+    public <T> @Nullable T findExtensionRecord(ByteString key, Function<ByteString, T> parser) {
+        if (!extensionRecords.containsKey(key)) {
+            cacheExtensionRecord(key, super.findExtensionRecord(key, parser));
+        }
+        return (T) extensionRecords.get(key);
+    }
+
+    /** Writes a row that {@link #findExtensionRecord} reads with the parser of {@code record}. */
+    public void putExtensionRecord(ByteString key, MessageLite record) {
+        buffer.put(META, getExtensionKey(key), record.toByteArray());
+        cacheExtensionRecord(key, record);
+    }
+
+    private void cacheExtensionRecord(ByteString key, @Nullable Object record) {
+        if (extensionRecords.size() == MAX_CACHED_RECORD_COUNT) {
+            extensionRecords.clear();
+        }
+        extensionRecords.put(key, record);
+    }
+
     public void putExtensionRow(ByteString key, ByteString value) {
+        extensionRecords.remove(key);
         buffer.put(META, getExtensionKey(key), value.toByteArray());
     }
 
     public void deleteExtensionRow(ByteString key) {
+        extensionRecords.remove(key);
         buffer.delete(META, getExtensionKey(key));
     }
 

@@ -19,7 +19,7 @@ public final class StageFilters {
 
     /** Returns the stage filter that applies at present, or null. */
     public static @Nullable StageFilter findCurrent(ShardReader shard) {
-        ByteString row = shard.findExtensionRow(ROW_KEY);
+        ByteString row = shard.findExtensionRecord(ROW_KEY, bytes -> bytes);
         if (row == null) {
             return null;
         }

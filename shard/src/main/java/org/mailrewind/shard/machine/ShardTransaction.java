@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FilterScript;
@@ -36,6 +37,11 @@ public final class ShardTransaction {
     /** Writes a row that {@link ShardReader#findExtensionRow} reads. */
     public void putRow(ByteString key, ByteString value) {
         shard.putExtensionRow(key, value);
+    }
+
+    /** Writes a row that {@link ShardReader#findExtensionRecord} reads. */
+    public void putRecord(ByteString key, MessageLite record) {
+        shard.putExtensionRecord(key, record);
     }
 
     public void deleteRow(ByteString key) {

@@ -92,12 +92,17 @@ final class CutoverFolders {
             folderRecords.addAll(diff.getFoldersList());
         }
         createFolders(draft, folderRecords, record);
-        List<CutoverSeal.LinkedFolder> linkedFolders = applyDeltas(draft);
+        List<Folder> changedFolders = applyDeltas(draft);
         for (FolderRecord folderRecord : folderRecords) {
             applyRemovalOrSubscription(draft.folders, folderRecord, record);
         }
-        for (CutoverSeal.LinkedFolder linked : linkedFolders) {
-            linked.isRemoved = !draft.folders.unmarkDirty(linked.folder);
+        List<CutoverSeal.LinkedFolder> linkedFolders = new ArrayList<>(changedFolders.size());
+        for (Folder folder : changedFolders) {
+            linkedFolders.add(new CutoverSeal.LinkedFolder(
+                    folder.id,
+                    folder.encode(),
+                    !draft.folders.unmarkDirty(folder),
+                    getDelta(draft, folder.id).listChangedUids()));
         }
         draft.folders.flush();
         return linkedFolders;
@@ -134,8 +139,9 @@ final class CutoverFolders {
         }
     }
 
-    private List<CutoverSeal.LinkedFolder> applyDeltas(StoredMailbox draft) {
-        List<CutoverSeal.LinkedFolder> linkedFolders = new ArrayList<>(0);
+    /** Returns the folders to link. */
+    private List<Folder> applyDeltas(StoredMailbox draft) {
+        List<Folder> linkedFolders = new ArrayList<>(0);
         for (Map.Entry<Long, FolderDelta> entry : deltas.entrySet()) {
             FolderDelta delta = entry.getValue();
             if (delta.isEmpty()) {
@@ -147,7 +153,7 @@ final class CutoverFolders {
             if (isStaged) {
                 folder.lastStage = delta.summarizeStage(folder, previousModseq);
             } else {
-                linkedFolders.add(new CutoverSeal.LinkedFolder(folder, delta.listChangedUids()));
+                linkedFolders.add(folder);
             }
         }
         return linkedFolders;

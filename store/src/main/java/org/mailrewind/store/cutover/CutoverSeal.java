@@ -33,17 +33,11 @@ import org.mailrewind.store.kv.Encoder;
 final class CutoverSeal {
     static final FlagSet NOTICE_FLAGS = HistoryRecords.createNotice(1).flags();
 
-    /** A folder as the cutover leaves it, except that its {@code lastChangePosition} is still the previous one. */
-    static final class LinkedFolder {
-        final Folder folder;
-        final LongArrayList changedUids;
-        boolean isRemoved;
+    private static final int ROW_BYTES = 160;
 
-        LinkedFolder(Folder folder, LongArrayList changedUids) {
-            this.folder = folder;
-            this.changedUids = changedUids;
-        }
-    }
+    /** A folder as the cutover leaves it, except that its {@code lastChangePosition} is still the previous one. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
+    record LinkedFolder(long id, byte[] row, boolean isRemoved, LongArrayList changedUids) {}
 
     final MailboxHead head;
     boolean changesDeletion;
@@ -76,11 +70,12 @@ final class CutoverSeal {
         long position = shard.allocatePosition(id, head.version);
         List<FolderChange> changes = new ArrayList<>(linkedFolders.size());
         for (LinkedFolder linked : linkedFolders) {
-            Folder folder = linked.folder;
-            changes.add(new FolderChange(folder.id, folder.lastChangePosition, linked.changedUids));
-            folder.lastChangePosition = position;
+            changes.add(new FolderChange(linked.id, Folder.readLastChangePosition(linked.row), linked.changedUids));
             if (!linked.isRemoved) {
-                shard.rows.put(STATE, Keys.of(id, Keys.FOLDER, folder.id), folder.encode());
+                shard.rows.put(
+                        STATE,
+                        Keys.of(id, Keys.FOLDER, linked.id),
+                        Folder.replaceLastChangePosition(linked.row, position));
             }
         }
         if (notice != null) {
@@ -121,11 +116,15 @@ final class CutoverSeal {
                                 .withLocation(inboxId, noticeUid, noticeModseq, 0, shard.getArrival()));
     }
 
+    int estimateSizeBytes() {
+        return record.length + layoutEntry.length + ROW_BYTES * (2 + linkedFolders.size());
+    }
+
     void encode(Encoder out) {
         out.putBytes(head.encode()).putBoolean(changesDeletion).putSigned(addedRetainedBytes);
         out.putBytes(record).putBytes(layoutEntry).putVarint(linkedFolders.size());
         for (LinkedFolder linked : linkedFolders) {
-            out.putVarint(linked.folder.id).putBytes(linked.folder.encode());
+            out.putVarint(linked.id).putBytes(linked.row);
             out.putBoolean(linked.isRemoved).putVarint(linked.changedUids.size());
             for (int index = 0; index < linked.changedUids.size(); index++) {
                 out.putVarint(linked.changedUids.getLong(index));
@@ -147,8 +146,8 @@ final class CutoverSeal {
         seal.record = in.readBytes();
         seal.layoutEntry = in.readBytes();
         for (int folderCount = in.readInt(); folderCount > 0; folderCount--) {
-            LinkedFolder linked = new LinkedFolder(Folder.decode(in.readVarint(), in.readBytes()), new LongArrayList());
-            linked.isRemoved = in.readBoolean();
+            LinkedFolder linked =
+                    new LinkedFolder(in.readVarint(), in.readBytes(), in.readBoolean(), new LongArrayList());
             for (int uidCount = in.readInt(); uidCount > 0; uidCount--) {
                 linked.changedUids.add(in.readVarint());
             }

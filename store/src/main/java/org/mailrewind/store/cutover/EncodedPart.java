@@ -24,6 +24,7 @@ public record EncodedPart(ByteString data, int rowCount, boolean isSealed) {
     static final int TYPE_SETTLE = 2;
     static final int TYPE_ADOPT_GUARDS = 3;
 
+    private static final int HEADER_BYTES = 64;
     private static final int SEAL_ROW_COUNT = 3;
     private static final int NOTICE_ROW_COUNT = 4;
 
@@ -45,7 +46,11 @@ public record EncodedPart(ByteString data, int rowCount, boolean isSealed) {
 
     static EncodedPart encodeRows(
             StoredMailbox mailbox, long stageId, int partIndex, List<Row> rows, @Nullable CutoverSeal seal) {
-        Encoder out = new Encoder(128 + 96 * rows.size()).putByte(seal == null ? TYPE_ROWS : TYPE_SEALED);
+        int sizeBytes = HEADER_BYTES + (seal == null ? 0 : seal.estimateSizeBytes());
+        for (Row row : rows) {
+            sizeBytes += row.getSizeBytes();
+        }
+        Encoder out = new Encoder(sizeBytes).putByte(seal == null ? TYPE_ROWS : TYPE_SEALED);
         out.putVarint(stageId).putVarint(partIndex);
         out.putVarint(mailbox.head.writeCount).putVarint(mailbox.reader.getPosition());
         out.putVarint(rows.size());

@@ -2,7 +2,6 @@ package org.mailrewind.store.cutover;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.mailrewind.store.OverlayRows;
@@ -58,8 +57,21 @@ final class PartQueue {
             sizeBytes -= part.getLast().getSizeBytes();
         }
         // Ascending keys are cheaper to insert on every replica. The sort is stable, so a key's last write still wins.
-        part.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+        part.sort(PartQueue::compareKeys);
         return part;
+    }
+
+    /** The keys share their mailbox id, and most differ in the next byte. */
+    private static int compareKeys(Row first, Row second) {
+        byte[] firstKey = first.key();
+        byte[] secondKey = second.key();
+        int length = Math.min(firstKey.length, secondKey.length);
+        for (int index = Long.BYTES; index < length; index++) {
+            if (firstKey[index] != secondKey[index]) {
+                return Byte.compareUnsigned(firstKey[index], secondKey[index]);
+            }
+        }
+        return firstKey.length - secondKey.length;
     }
 
     private void enqueueRow(Row row) {

@@ -21,6 +21,9 @@ final class BatchEncoder {
     /** A sequence number, which RocksDB assigns, and the little-endian record count. */
     private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
+    private static final int TYPICAL_RECORD_BYTES = 128;
+    private static final int RECORD_OVERHEAD_BYTES = 16;
+
     private static final int TYPE_COLUMN_FAMILY_DELETION = 4;
     private static final int TYPE_COLUMN_FAMILY_VALUE = 5;
 
@@ -34,8 +37,13 @@ final class BatchEncoder {
     private final List<LargeRow> largeRows = new ArrayList<>();
     private int recordCount;
 
-    BatchEncoder(int expectedRowCount) {
-        records = new Encoder(HEADER_BYTES + 64 * expectedRowCount).putRaw(new byte[HEADER_BYTES]);
+    /** Allocates space for {@code unsizedRowCount} typical rows, and {@code sizedRowCount} rows of {@code sizedBytes} together. */
+    BatchEncoder(int unsizedRowCount, int sizedRowCount, int sizedBytes) {
+        records = new Encoder(HEADER_BYTES
+                        + TYPICAL_RECORD_BYTES * unsizedRowCount
+                        + RECORD_OVERHEAD_BYTES * sizedRowCount
+                        + sizedBytes)
+                .putRaw(new byte[HEADER_BYTES]);
     }
 
     /**

@@ -3,6 +3,7 @@ package org.mailrewind.store.database;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +105,7 @@ final class RowCache {
         }
     }
 
-    /** Records a write of the next commit. Call it before RocksDB gets the write; null is a deletion. */
-    synchronized void update(byte[] key, byte @Nullable [] value) {
+    private void updateRow(byte[] key, byte @Nullable [] value) {
         int hash = computeHash(key);
         long commit = publishedCommit + 1;
         lastWriteCommits[getHashIndex(hash)] = commit;
@@ -120,7 +120,14 @@ final class RowCache {
         }
     }
 
-    /** Declares that RocksDB has every write passed to {@link #update}. */
+    /** Records writes of the next commit, in order. Call it before RocksDB gets them. */
+    synchronized void updateAll(Collection<WriteBuffer.Write> writes) {
+        for (WriteBuffer.Write write : writes) {
+            updateRow(write.key(), write.value());
+        }
+    }
+
+    /** Declares that RocksDB has every write passed to {@link #updateAll}. */
     synchronized void publish() {
         publishedCommit++;
     }

@@ -2,7 +2,9 @@ package org.mailrewind.store.database;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,10 +32,13 @@ import org.rocksdb.WriteOptions;
 public final class WriteBuffer implements Rows, AutoCloseable {
     /** A new value, or null for a deletion. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy per write would be wasteful.
-    private record Write(byte[] key, byte @Nullable [] value) {}
+    record Write(byte[] key, byte @Nullable [] value) {}
 
     private record Rollback(
             Family family, Write write, @Nullable Write replaced) {}
+
+    private static final VarHandle KEY_PREFIX =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final Generation generation;
     private final ReadOptions readOptions = new ReadOptions();
@@ -47,7 +52,14 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     /** How many of {@link #unindexedWrites} precede the savepoint. */
     private int savedUnindexedCount;
 
+    /** An upper bound of the size of the keys and values in {@link #unindexedWrites}. */
+    private int unindexedBytes;
+
     private final LongSet deferredPrefixes = new LongOpenHashSet();
+
+    /** The last one added to {@link #deferredPrefixes}, which the next writes are likely to have. */
+    private long lastDeferredPrefix;
+
     private final BodySegmentWriter segments;
     private long sizeBytes;
 
@@ -133,18 +145,21 @@ public final class WriteBuffer implements Rows, AutoCloseable {
      */
     public void deferIndexing(long keyPrefix) {
         deferredPrefixes.add(keyPrefix);
+        lastDeferredPrefix = keyPrefix;
     }
 
     private boolean isDeferred(Family family, byte[] key) {
-        return family == Family.STATE
-                && !deferredPrefixes.isEmpty()
-                && key.length >= Long.BYTES
-                && deferredPrefixes.contains(ByteBuffer.wrap(key).getLong());
+        if (family != Family.STATE || deferredPrefixes.isEmpty() || key.length < Long.BYTES) {
+            return false;
+        }
+        long prefix = (long) KEY_PREFIX.get(key, 0);
+        return prefix == lastDeferredPrefix || deferredPrefixes.contains(prefix);
     }
 
     private void add(Family family, Write write) {
         if (isDeferred(family, write.key())) {
             unindexedWrites.add(write);
+            unindexedBytes += write.key().length + (write.value() == null ? 0 : write.value().length);
         } else {
             indexWrite(family, write);
         }
@@ -171,6 +186,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         deferredPrefixes.clear();
         unindexedWrites.clear();
         savedUnindexedCount = 0;
+        unindexedBytes = 0;
     }
 
     /** Marks the state that {@link #rollBack} returns to. */
@@ -206,8 +222,8 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     public void commit() {
         generation.checkInService();
         segments.commit();
-        BatchEncoder batch =
-                new BatchEncoder(writesByFamily.stream().mapToInt(Map::size).sum() + unindexedWrites.size());
+        BatchEncoder batch = new BatchEncoder(
+                writesByFamily.stream().mapToInt(Map::size).sum(), unindexedWrites.size(), unindexedBytes);
         for (Family family : Family.values()) {
             NavigableMap<byte[], Write> writes = getWrites(family);
             if (writes.isEmpty()) {
@@ -217,7 +233,7 @@ public final class WriteBuffer implements Rows, AutoCloseable {
             int familyId = handle.getID();
             for (Write write : writes.values()) {
                 if (family == Family.STATE) {
-                    commitStateWrite(batch, familyId, write);
+                    batch.addInOrder(familyId, write.key(), write.value());
                 } else {
                     batch.add(handle, familyId, write.key(), write.value());
                 }
@@ -225,8 +241,10 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         }
         int stateFamilyId = generation.getHandle(Family.STATE).getID();
         for (Write write : unindexedWrites) {
-            commitStateWrite(batch, stateFamilyId, write);
+            batch.addInOrder(stateFamilyId, write.key(), write.value());
         }
+        generation.stateCache.updateAll(getWrites(Family.STATE).values());
+        generation.stateCache.updateAll(unindexedWrites);
         try {
             batch.writeTo(generation.rocks, writeOptions);
         } catch (RocksDBException e) {
@@ -238,11 +256,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         endDeferral();
         sinceSavepoint.clear();
         sizeBytes = 0;
-    }
-
-    private void commitStateWrite(BatchEncoder batch, int familyId, Write write) {
-        batch.addInOrder(familyId, write.key(), write.value());
-        generation.stateCache.update(write.key(), write.value());
     }
 
     @SuppressWarnings("EnumOrdinal") // An array lookup on the hottest path; the ordinal is never stored.

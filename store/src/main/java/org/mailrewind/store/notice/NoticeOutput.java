@@ -24,7 +24,7 @@ final class NoticeOutput {
     }
 
     static NoticeOutput createBuffer() {
-        return new NoticeOutput(new StringBuilder(2048));
+        return new NoticeOutput(new StringBuilder(128));
     }
 
     static String truncate(String value, int maxCodePoints) {

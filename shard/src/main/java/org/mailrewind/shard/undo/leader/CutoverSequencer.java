@@ -16,7 +16,7 @@ import org.mailrewind.shard.undo.state.CutoverOutcome;
  * small, and their number in the log follows their round trip. Their rate follows that of the paced workers that build the parts.
  */
 final class CutoverSequencer {
-    private static final int MAX_COMMAND_ROW_COUNT = 1024;
+    private static final int MAX_COMMAND_ROW_COUNT = 1536;
     private static final int MAX_COMMAND_BYTES = 128 << 10;
     private static final int MIN_WINDOW_COMMAND_COUNT = 2;
     private static final int MAX_WINDOW_COMMAND_COUNT = 12;

@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +59,10 @@ public final class UndoRows {
             return parse(UndoState.parser(), reader.findExtensionRow(STATE_KEY));
         }
         for (ByteString prefix : STATE_PREFIXES) {
-            ByteString row = reader.findExtensionRow(appendNumber(prefix, slot));
-            if (row != null) {
-                return parse(UndoState.parser(), row);
+            UndoState state =
+                    reader.findExtensionRecord(appendNumber(prefix, slot), row -> parse(UndoState.parser(), row));
+            if (state != null) {
+                return state;
             }
         }
         return UndoState.newBuilder().setSlot(slot).build();
@@ -166,11 +168,13 @@ public final class UndoRows {
     }
 
     public static StepResults readResults(ShardReader reader, long slot) {
-        return parse(StepResults.parser(), reader.findExtensionRow(getResultsKey(slot)));
+        return Objects.requireNonNullElse(
+                reader.findExtensionRecord(getResultsKey(slot), row -> parse(StepResults.parser(), row)),
+                StepResults.getDefaultInstance());
     }
 
     public static void writeResults(ShardTransaction transaction, long slot, StepResults results) {
-        transaction.putRow(getResultsKey(slot), results.toByteString());
+        transaction.putRecord(getResultsKey(slot), results);
     }
 
     private static ByteString getResultsKey(long slot) {
