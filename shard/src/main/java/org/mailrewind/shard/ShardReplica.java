@@ -449,6 +449,7 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
             rebuilding = true;
             gapService.onStateReplacement();
             digests.discardDigest();
+            undo.onStateReplacement();
         }
 
         @Override

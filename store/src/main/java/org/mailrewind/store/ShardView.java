@@ -1,6 +1,7 @@
 package org.mailrewind.store;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,11 @@ public final class ShardView extends ShardReader implements AutoCloseable {
     public long countVerbsWithoutSegment() {
         long after = Math.max(getHorizonPosition(), getLastGapEndPosition());
         return segments == null ? getPosition() - after : segments.files.countMissingPositions(after, getPosition());
+    }
+
+    /** Returns the directory of the rows' generation. It changes whenever the replica's rows are replaced. */
+    public Path getDirectory() {
+        return snapshot.getDirectory();
     }
 
     /** Returns whether this replica's text index covers most positions after {@code position}. */

@@ -21,6 +21,7 @@ import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.FollowerWorker;
 import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.StepSessions;
 import org.mailrewind.shard.undo.worker.UndoInspector;
 import org.mailrewind.shard.undo.worker.UndoResources;
 import org.mailrewind.store.ShardView;
@@ -35,14 +36,16 @@ public final class ShardUndo {
 
     private final ShardContext shard;
     private final UndoResources resources;
+    private final StepSessions sessions;
     private final FollowerWorker followerWorker;
     private final UndoLeaders leader;
 
     public ShardUndo(ShardContext shard, UndoResources resources, SpamScanner scanner) {
         this.shard = shard;
         this.resources = resources;
-        leader = new UndoLeaders(shard, resources, scanner);
-        followerWorker = new FollowerWorker(shard, resources);
+        sessions = new StepSessions(shard, resources);
+        leader = new UndoLeaders(shard, resources, sessions, scanner);
+        followerWorker = new FollowerWorker(shard, resources, sessions);
     }
 
     public List<CutoverOutcome> apply(ByteString bytes, ShardTransaction transaction) {
@@ -57,12 +60,13 @@ public final class ShardUndo {
             case STAGE -> List.of(ReleasedCutoverApplier.applyStage(command.getStage(), transaction));
             case DIRECTIVE -> {
                 DirectiveApplier.applyDirective(command.getDirective(), transaction);
-                followerWorker.releaseUnused(UndoRows.readState(
-                        transaction.getReader(), UndoRows.findSlot(transaction.getReader(), command.getDirective())));
+                sessions.onStateChange(
+                        transaction.getReader(), UndoRows.findSlot(transaction.getReader(), command.getDirective()));
                 yield List.of();
             }
             case LOSSY_GAP -> {
                 DirectiveApplier.applyGap(transaction);
+                sessions.discardSessions();
                 yield List.of();
             }
             case FINISH -> {
@@ -70,7 +74,8 @@ public final class ShardUndo {
                 UndoState state = UndoRows.readState(
                         transaction.getReader(), command.getFinish().getSlot());
                 resources.replayMetrics().logStep(shard.getShard(), state);
-                followerWorker.releaseUnused(state);
+                sessions.onStateChange(
+                        transaction.getReader(), command.getFinish().getSlot());
                 yield List.of();
             }
             case RESCAN -> {
@@ -111,16 +116,22 @@ public final class ShardUndo {
     }
 
     public void close() {
-        followerWorker.close();
+        sessions.close();
     }
 
     public void onLeaderStart(long newTerm) {
-        followerWorker.release();
+        sessions.setLeading(true);
         leader.startLeading(newTerm);
     }
 
     public void onLeaderStop() {
         leader.stopLeading();
+        sessions.setLeading(false);
+    }
+
+    /** Frees what was computed from rows that are about to be replaced. */
+    public void onStateReplacement() {
+        sessions.discardSessions();
     }
 
     private ControlResponse inspect(ControlRequest request) {

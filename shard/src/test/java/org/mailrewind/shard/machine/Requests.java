@@ -22,6 +22,7 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.CutoverNotice;
 
 /** Builds requests for the test mailbox. */
@@ -61,6 +62,11 @@ public final class Requests {
                 .setEnvelope(Envelope.newBuilder().setSender("bob@example.net").setRecipient(ADDRESS))
                 .setContent(createEmail(subject))
                 .setFingerprint(ByteString.copyFromUtf8(subject)));
+    }
+
+    /** See {@link TestShard#prepare}. */
+    public static Command.Builder createCommand(MailboxRequest.Builder request, String... folders) {
+        return TestShard.prepare(request, folders);
     }
 
     public static MailboxRequest.Builder append(String folder, String subject) {

@@ -79,13 +79,23 @@ public final class PartBuilder {
         return stage != null;
     }
 
+    /** Returns whether the mailbox's open stage is this builder's, and has all parts so far. */
+    public boolean canContinueStage(StoredMailbox mailbox) {
+        return stage != null && Overlay.expectsPart(mailbox, stage.stageId, stagedPartCount);
+    }
+
+    /** Returns whether the mailbox's open stage is this builder's, and lacks only the last part. Log that part again. */
+    public boolean isLastPartMissing(StoredMailbox mailbox) {
+        return stage != null && Overlay.expectsPart(mailbox, stage.stageId, stagedPartCount - 1);
+    }
+
     /**
      * Returns the next part if the mailbox has an overlay to fold, that of another attempt to delete, or pending returns to convert. Otherwise call
      * {@link #buildPart}. {@code mailbox} must include the effect of the previous part.
      */
     public @Nullable EncodedPart findSettlement(StoredMailbox mailbox) {
         if (stage != null
-                && (!Overlay.expectsPart(mailbox, stage.stageId, stagedPartCount)
+                && (!canContinueStage(mailbox)
                         || (!stage.queue.exceedsPart() && stage.folders.isOvertakenBy(mailbox)))) {
             stage = null;
         }

@@ -30,9 +30,8 @@ sealed interface MailboxStatus {
         return switch (this) {
             case Queued _ -> next instanceof Assigned || next instanceof Queued;
             case Assigned _ -> isEnd || next instanceof Queued || next instanceof Logging || next instanceof Deferred;
-            case Logging _ -> isEnd || next instanceof Queued || next instanceof WritesHeld;
-            case WritesHeld _ ->
-                isEnd || next instanceof Queued || next instanceof WritesHeld || next instanceof Deferred;
+            case Logging _ -> isEnd || next instanceof Queued || next instanceof Assigned || next instanceof WritesHeld;
+            case WritesHeld _ -> !(next instanceof Logging);
             case Deferred _, Failed _ -> next instanceof Queued;
             case Finished _ -> false;
         };

@@ -37,7 +37,10 @@ final class MailboxTable {
         }
     }
 
-    /** Makes {@link #assignFirst} take the matching mailboxes before the others of their queue. */
+    /**
+     * Makes {@link #assignFirst} take the matching mailboxes before the others of their queue. The common queue stays in key
+     * order, because replaying a mailbox alone costs ten times as much.
+     */
     void preferMailboxes(Predicate<MailboxId> isPreferred) {
         for (int index = 0; index < ids.size(); index++) {
             preferred.set(index, isPreferred.test(ids.get(index)));
@@ -77,7 +80,7 @@ final class MailboxTable {
     /** Assigns and returns the queue's first {@code maxCount} mailboxes. */
     List<MailboxId> assignFirst(WorkQueue queue, int maxCount) {
         BitSet members = getMembers(queue);
-        if (members.intersects(preferred)) {
+        if (queue != WorkQueue.Local.COMMON && members.intersects(preferred)) {
             members = (BitSet) members.clone();
             members.and(preferred);
         }
@@ -92,6 +95,14 @@ final class MailboxTable {
             index = members.previousSetBit(index - 1);
         }
         return assignFrom(members, Math.max(index, 0), maxCount);
+    }
+
+    /** Does nothing unless the mailbox waits in {@code source}. */
+    void moveIfQueued(MailboxId id, WorkQueue source, WorkQueue destination) {
+        int index = indexesById.get(id.value());
+        if (index >= 0 && getMembers(source).get(index)) {
+            setStatus(id, new MailboxStatus.Queued(destination));
+        }
     }
 
     void moveQueued(WorkQueue source, WorkQueue destination) {

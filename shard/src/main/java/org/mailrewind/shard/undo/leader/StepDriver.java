@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.mailrewind.client.UndoTotalsBuilder;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
@@ -18,7 +18,9 @@ import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.BatchResult;
 import org.mailrewind.shard.undo.worker.MailboxListing;
 import org.mailrewind.shard.undo.worker.MailboxResult;
+import org.mailrewind.shard.undo.worker.StepLedger;
 import org.mailrewind.shard.undo.worker.StepWorker;
+import org.mailrewind.shard.undo.worker.UndoResources;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredAccount;
 
@@ -30,32 +32,35 @@ final class StepDriver {
 
     private final StepContext step;
     private final StepWorker worker;
+    private final StepLedger ledger;
     private final MailboxTable table;
     private final TaskDispatcher dispatcher;
     private final CutoverSequencer sequencer;
+    private final RemoteStages remoteStages;
     private final long totalCount;
-    private final long dormantCount;
     private final Set<MailboxId> idsWithRefusedWrites = new HashSet<>();
-    private final UndoTotalsBuilder unloggedTotals = new UndoTotalsBuilder();
-    private long unloggedCount;
     private boolean paused;
 
-    StepDriver(StepContext step, StepWorker worker, MailboxListing listing, List<NodeAddress> followers) {
+    /** @param followersReplay see {@link TaskDispatcher} */
+    StepDriver(StepContext step, StepLedger ledger, List<NodeAddress> followers, boolean followersReplay) {
         this.step = step;
-        this.worker = worker;
-        table = new MailboxTable(listing.ids(), id -> getInitialQueue(id, followers));
+        this.ledger = ledger;
+        worker = step.session().getWorker();
+        MailboxListing listing = ledger.getListing();
+        table = new MailboxTable(
+                listing.ids().stream().filter(id -> !ledger.isFinished(id)).toList(), this::getInitialQueue);
         if (step.isCommit()) {
-            // A mailbox without a kept replay stays in key order, because replaying it alone costs ten times as much.
-            table.preferMailboxes(id -> step.shard().hasActiveSession(id)
-                    && (step.cache().contains(id) || step.commitQueues().containsKey(id)));
+            table.preferMailboxes(step.shard()::hasActiveSession);
         }
-        dispatcher = new TaskDispatcher(step, table, worker, followers, this::onTaskResult);
+        dispatcher = new TaskDispatcher(step, table, followers, followersReplay, this::onTaskResult);
         sequencer = new CutoverSequencer(step, this::onOutcome, this::onFailure);
-        dormantCount = listing.dormantCount();
-        unloggedCount = listing.dormantCount();
+        remoteStages = new RemoteStages(step, followers);
         totalCount = step.state().getFinishedMailboxCount()
                 + listing.dormantCount()
                 + listing.ids().size();
+        if (!table.isIdle()) {
+            dispatcher.locateReplays();
+        }
     }
 
     /** Adopts a directive: pauses, resumes, skips mailboxes and retries the failed ones. */
@@ -79,9 +84,14 @@ final class StepDriver {
     }
 
     /** Ends what only a running step may impose on clients and other shards. Holds expire by themselves. */
-    void releaseResources() {
+    private void releaseResources() {
         dispatcher.releaseWorkers();
         List.copyOf(idsWithRefusedWrites).forEach(id -> setWritesRefused(id, false));
+    }
+
+    void stop() {
+        releaseResources();
+        worker.forbidStageDiscards();
     }
 
     boolean isFinished() {
@@ -90,18 +100,17 @@ final class StepDriver {
 
     /** Returns the results that no cutover has logged. */
     StepResults getUnloggedResults() {
-        return StepResults.newBuilder()
-                .setMailboxCount(unloggedCount)
-                .setTotals(unloggedTotals.build())
-                .build();
+        return ledger.getResults();
     }
 
     /** Adds what only the leader knows to the logged {@code progress}. */
     void describeProgress(UndoProgress.Builder progress, ShardView view) {
-        progress.setMailboxesTotal(totalCount).setMailboxesDone(progress.getMailboxesDone() + unloggedCount);
-        progress.setMailboxesDormant(dormantCount);
+        StepResults unlogged = ledger.getResults();
+        progress.setMailboxesTotal(totalCount)
+                .setMailboxesDone(progress.getMailboxesDone() + unlogged.getMailboxCount());
+        progress.setMailboxesDormant(ledger.getListing().dormantCount());
         if (!step.isCommit()) {
-            progress.setTotals(unloggedTotals.build());
+            progress.setTotals(unlogged.getTotals());
         }
         table.getFailures().entrySet().stream().limit(MAX_REPORTED_ERROR_COUNT).forEach(failure -> {
             StoredAccount account = view.findAccount(failure.getKey());
@@ -113,50 +122,77 @@ final class StepDriver {
         progress.setBlocked(progress.getErrorsCount() > 0 && table.isIdle());
     }
 
-    private WorkQueue getInitialQueue(MailboxId id, List<NodeAddress> followers) {
-        WorkQueue queue = step.isCommit() ? step.commitQueues().get(id) : null;
-        return queue == null
-                        || (queue instanceof WorkQueue.Follower follower && !followers.contains(follower.address()))
-                ? WorkQueue.Local.COMMON
-                : queue;
+    private WorkQueue getInitialQueue(MailboxId id) {
+        if (step.cache().isLongRunning(id)) {
+            return WorkQueue.Local.PRIORITY;
+        }
+        return step.cache().contains(id) ? WorkQueue.Local.CACHED : WorkQueue.Local.COMMON;
     }
 
-    private void onTaskResult(List<MailboxId> ids, BatchResult batch, WorkQueue.@Nullable Follower follower) {
-        unloggedCount += batch.unloggedResults().getMailboxCount();
-        unloggedTotals.add(batch.unloggedResults().getTotals());
-        WorkQueue sourceQueue = follower != null && step.isCommit() ? follower : WorkQueue.Local.COMMON;
+    private void onTaskResult(List<MailboxId> ids, BatchResult batch, WorkQueue source, boolean isFromFollower) {
+        ledger.addResults(batch.unloggedResults());
         for (MailboxId id : ids) {
             MailboxResult result = batch.mailboxes().get(id);
             // The skip arrived while the task ran, or the follower did not know it.
-            if (worker.isSkipped(id)
-                    && (result == null || (follower != null && result instanceof MailboxResult.Built))) {
+            if (worker.isSkipped(id) && (result == null || (isFromFollower && result instanceof MailboxResult.Built))) {
                 queueWithPriority(id);
                 continue;
             }
             switch (result) {
-                case null -> table.setStatus(id, new MailboxStatus.Queued(sourceQueue));
+                case null -> table.setStatus(id, new MailboxStatus.Queued(source));
                 case MailboxResult.Finished finished -> {
-                    if (!step.isCommit() && (follower != null || finished.hasLongHistory())) {
-                        step.commitQueues().put(id, follower != null ? follower : WorkQueue.Local.PRIORITY);
+                    if (finished.hasLongHistory()) {
+                        step.cache().markLongRunning(id);
                     }
                     endMailbox(id, new MailboxStatus.Finished());
                 }
-                case MailboxResult.Built built -> {
-                    table.setStatus(id, new MailboxStatus.Logging());
-                    setWritesRefused(id, built.needsExclusiveAccess());
-                    sequencer.addPart(built.part());
-                }
-                case MailboxResult.Deferred _ when follower != null -> queueWithPriority(id);
+                case MailboxResult.Built built -> addPart(id, built);
+                case MailboxResult.ForeignStage _ -> continueRemoteStage(id);
+                case MailboxResult.Deferred _ when isFromFollower -> queueWithPriority(id);
                 case MailboxResult.Deferred _ -> deferMailbox(id);
                 case MailboxResult.Failed failed -> failMailbox(id, failed);
             }
         }
     }
 
+    private void addPart(MailboxId id, MailboxResult.Built built) {
+        table.setStatus(id, new MailboxStatus.Logging());
+        setWritesRefused(id, built.needsExclusiveAccess());
+        sequencer.addPart(built.part());
+    }
+
+    private void continueRemoteStage(MailboxId id) {
+        step.events().await(remoteStages.requestPart(id, false), result -> {
+            if (result instanceof MailboxResult.Built built) {
+                addPart(id, built);
+            } else {
+                takeOverStage(id);
+            }
+        });
+    }
+
+    private void takeOverStage(MailboxId id) {
+        worker.allowStageDiscard(id);
+        setWritesRefused(id, false);
+        queueWithPriority(id);
+    }
+
     private void onOutcome(MailboxId id, CutoverOutcome outcome) {
+        if (outcome != CutoverOutcome.DONE && !remoteStages.isRemote(id)) {
+            // Any open stage is now this leader's own.
+            worker.allowStageDiscard(id);
+        }
         switch (outcome) {
             case DONE -> endMailbox(id, new MailboxStatus.Finished());
-            case CONTINUE -> queueWithPriority(id);
+            case CONTINUE -> {
+                // While the step is paused the mailbox waits in its queue, and a local task then finds the stage again.
+                if (remoteStages.isRemote(id) && !paused && !worker.isSkipped(id)) {
+                    table.setStatus(id, new MailboxStatus.Assigned());
+                    continueRemoteStage(id);
+                } else {
+                    queueWithPriority(id);
+                }
+            }
             case CONFLICT -> holdWrites(id);
         }
     }
@@ -166,14 +202,23 @@ final class StepDriver {
         step.resources().cutoverConflicts().increment();
         step.events()
                 .awaitWithRetries(
-                        () -> step.shard()
-                                .holdWrites(id, MAX_HOLD_DURATION)
-                                .thenApplyAsync(
-                                        _ -> worker.runTask(List.of(id), StepWorker.Mode.WRITES_HELD),
-                                        step.resources().threads().urgent()),
-                        batch -> onHeldResult(
-                                id, Objects.requireNonNull(batch.mailboxes().get(id))),
+                        () -> buildWithWritesHeld(id),
+                        result -> onHeldResult(id, result),
                         failure -> onHeldFailure(id, failure));
+    }
+
+    private CompletableFuture<MailboxResult> buildWithWritesHeld(MailboxId id) {
+        CompletableFuture<Void> hold = step.shard().holdWrites(id, MAX_HOLD_DURATION);
+        UndoResources.Threads threads = step.resources().threads();
+        if (remoteStages.isRemote(id)) {
+            return hold.thenComposeAsync(_ -> remoteStages.requestPart(id, true), threads.leader());
+        }
+        return hold.thenApplyAsync(
+                _ -> Objects.requireNonNull(step.session()
+                        .runTask(List.of(id), StepWorker.Mode.WRITES_HELD)
+                        .mailboxes()
+                        .get(id)),
+                threads.urgent());
     }
 
     private void onHeldResult(MailboxId id, MailboxResult result) {
@@ -183,6 +228,7 @@ final class StepDriver {
         switch (result) {
             case MailboxResult.Finished _ -> endMailbox(id, new MailboxStatus.Finished());
             case MailboxResult.Built built -> logHeldPart(id, built);
+            case MailboxResult.ForeignStage _ -> takeOverStage(id);
             case MailboxResult.Deferred _ -> deferMailbox(id);
             case MailboxResult.Failed failed -> failMailbox(id, failed);
         }
@@ -205,6 +251,9 @@ final class StepDriver {
     }
 
     private void onFailure(MailboxId id, Throwable failure) {
+        if (failure instanceof CancellationException cancellation) {
+            throw cancellation;
+        }
         failMailbox(id, worker.reportFailure(id, failure));
     }
 
@@ -224,8 +273,16 @@ final class StepDriver {
 
     private void endMailbox(MailboxId id, MailboxStatus status) {
         table.setStatus(id, status);
+        boolean isFinished = status instanceof MailboxStatus.Finished;
+        if (isFinished) {
+            ledger.markFinished(id);
+        }
         if (step.isCommit()) {
-            step.cache().discard(id);
+            if (isFinished) {
+                step.cache().markFinished(id);
+            } else {
+                step.cache().discard(id);
+            }
             setWritesRefused(id, false);
         }
     }

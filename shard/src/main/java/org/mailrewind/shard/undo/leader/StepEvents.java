@@ -60,6 +60,11 @@ final class StepEvents {
         });
     }
 
+    /** Thread-safe. */
+    boolean isStopped() {
+        return isStopped.getAsBoolean();
+    }
+
     void schedule(long delayMs, Runnable event) {
         CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, leaderThread)
                 .execute(() -> runEvent(event));

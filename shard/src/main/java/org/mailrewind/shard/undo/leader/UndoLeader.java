@@ -1,8 +1,7 @@
 package org.mailrewind.shard.undo.leader;
 
-import java.util.HashMap;
+import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +13,6 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.shard.proto.FinishStep;
 import org.mailrewind.shard.proto.UndoCommand;
@@ -26,10 +24,10 @@ import org.mailrewind.shard.undo.state.LoggedProgress;
 import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
-import org.mailrewind.shard.undo.worker.MailboxListing;
-import org.mailrewind.shard.undo.worker.ReplayCache;
 import org.mailrewind.shard.undo.worker.ShardContext;
-import org.mailrewind.shard.undo.worker.StepWorker;
+import org.mailrewind.shard.undo.worker.StepLedger;
+import org.mailrewind.shard.undo.worker.StepSession;
+import org.mailrewind.shard.undo.worker.StepSessions;
 import org.mailrewind.shard.undo.worker.UndoResources;
 import org.mailrewind.store.ShardView;
 import org.slf4j.Logger;
@@ -39,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Runs the logged step of one slot while its replica leads: lists the mailboxes, drives them, and logs that the step is done.
  *
  * <p>Any thread may call {@link #stopLeading}. Everything else runs on the node's leader thread. Only a
- * step's final totals and its cutovers are logged, so a new leader replays again what it needs.
+ * step's final totals and its cutovers are logged. The rest is in the replicas' {@link StepSessions}, which a new leader uses.
  */
 final class UndoLeader {
     private static final Logger LOG = LoggerFactory.getLogger(UndoLeader.class);
@@ -47,16 +45,22 @@ final class UndoLeader {
 
     private final ShardContext shard;
     private final UndoResources resources;
+    private final StepSessions sessions;
     private final ShardRescan rescan;
     private final Executor leaderThread;
     private final long slot;
     private volatile long term;
 
     private @Nullable Job job;
-    private @Nullable ReplayCache cache;
-    private Map<MailboxId, WorkQueue> commitQueues = new HashMap<>();
 
-    UndoLeader(ShardContext shard, UndoResources resources, SpamScanner scanner, long slot, long term) {
+    UndoLeader(
+            ShardContext shard,
+            UndoResources resources,
+            StepSessions sessions,
+            SpamScanner scanner,
+            long slot,
+            long term) {
+        this.sessions = sessions;
         this.slot = slot;
         this.term = term;
         this.shard = shard;
@@ -67,14 +71,14 @@ final class UndoLeader {
 
     /** Returns whether this object holds nothing that a new one would lack. */
     boolean isIdle() {
-        return job == null && cache == null && !rescan.isRunning();
+        return job == null && !rescan.isRunning();
     }
 
-    /** Cancels the running tasks, without waiting for them. */
+    /** Starts no further tasks. The running ones leave their replays in the cache. */
     void stopLeading() {
         term = NOT_LEADING;
         leaderThread.execute(rescan::stop);
-        leaderThread.execute(this::discardWork);
+        leaderThread.execute(this::stopJob);
     }
 
     /** Logs the directive if it is new. The future completes when the step ends or {@code wait_ms} has passed. */
@@ -142,7 +146,7 @@ final class UndoLeader {
                 : CompletableFuture.completedFuture(progress);
     }
 
-    /** Makes the job and the cache match the logged state. */
+    /** Makes the job match the logged state. */
     void reconcileJob() {
         long currentTerm = term;
         if (currentTerm == NOT_LEADING) {
@@ -154,16 +158,10 @@ final class UndoLeader {
         if (job != null && (!hasWork || job.isStopped() || job.state.getStepId() != state.getStepId())) {
             stopJob();
         }
-        if (cache != null && !cache.isUsableIn(state)) {
-            discardWork();
-        }
         if (job != null) {
             job.adoptDirective(state);
         } else if (hasWork) {
-            if (cache == null) {
-                cache = new ReplayCache(state.getRepair());
-            }
-            job = new Job(currentTerm, state, cache);
+            job = new Job(currentTerm, state);
             job.start();
         }
     }
@@ -172,15 +170,6 @@ final class UndoLeader {
         if (job != null) {
             job.stop();
             job = null;
-        }
-    }
-
-    private void discardWork() {
-        stopJob();
-        if (cache != null) {
-            cache.close();
-            cache = null;
-            commitQueues = new HashMap<>();
         }
     }
 
@@ -209,7 +198,8 @@ final class UndoLeader {
     /** One attempt at one step. */
     private final class Job {
         final CompletableFuture<Void> end = new CompletableFuture<>();
-        private final StepContext step;
+        private final long jobTerm;
+        private final StepEvents events;
         UndoState state;
 
         /** Null until the mailboxes are listed. */
@@ -218,31 +208,32 @@ final class UndoLeader {
 
         private boolean finishing;
 
-        Job(long jobTerm, UndoState state, ReplayCache replays) {
+        Job(long jobTerm, UndoState state) {
+            this.jobTerm = jobTerm;
             this.state = state;
-            StepEvents events = new StepEvents(leaderThread, this::isStopped, this::advance, this::abandon);
-            step = new StepContext(shard, resources, jobTerm, state, events, replays, commitQueues);
+            events = new StepEvents(leaderThread, this::isStopped, this::advance, this::abandon);
         }
 
         void start() {
-            step.events()
-                    .await(
-                            CompletableFuture.supplyAsync(
-                                    this::prepareDriver, resources.threads().workers()),
-                            factory -> {
-                                driver = factory.get();
-                                driver.adoptDirective(state);
-                            });
+            UndoState initialState = state;
+            events.await(
+                    CompletableFuture.supplyAsync(
+                            () -> prepareDriver(initialState),
+                            resources.threads().workers()),
+                    factory -> {
+                        driver = factory.get();
+                        driver.adoptDirective(state);
+                    });
         }
 
         /** Thread-safe. */
         boolean isStopped() {
-            return end.isDone() || term != step.term();
+            return end.isDone() || term != jobTerm;
         }
 
         void stop() {
             if (driver != null) {
-                driver.releaseResources();
+                driver.stop();
             }
             end.complete(null);
         }
@@ -252,29 +243,27 @@ final class UndoLeader {
                 state = newState;
                 if (driver != null) {
                     driver.adoptDirective(newState);
-                    advance();
                 }
             }
+            advance();
         }
 
         /** Does the step's first reads on a worker. The result creates the driver, on the leader thread. */
-        private Supplier<StepDriver> prepareDriver() {
+        private Supplier<StepDriver> prepareDriver(UndoState initialState) {
+            StepSession session = sessions.openSession(slot, initialState.getStepId());
+            if (session == null) {
+                throw new CancellationException("step " + initialState.getStepId() + " has ended");
+            }
+            StepLedger ledger = session.openLedger();
+            StepContext step = new StepContext(shard, resources, jobTerm, initialState, events, session);
             try (ShardView view = shard.openView()) {
-                // A view newer than the step could list this undo as committed.
-                UndoState current = UndoRows.readState(view, slot);
-                if (current.getStepId() != step.state().getStepId() || current.getDone()) {
-                    throw new CancellationException("the step has ended");
-                }
-                ShardPlan plan = ShardPlan.create(view, current);
-                StepWorker worker = new StepWorker(shard, resources, current, plan, step.cache(), this::isStopped);
-                MailboxListing listing = MailboxListing.read(view, current, plan, this::isStopped);
+                ShardPlan plan = session.getPlan();
                 // Only a leader builds the text index, so a follower would read every body.
                 boolean isIndexed = view.hasTextIndexAfter(plan.getStartPosition()) && plan.usesTextIndex();
                 // Release 0.1.0 would report a task as completed without seeing its mailboxes.
-                List<NodeAddress> followers = view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) && !isIndexed
-                        ? shard.listFollowers()
-                        : List.of();
-                return () -> new StepDriver(step, worker, listing, followers);
+                List<NodeAddress> followers =
+                        view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? shard.listFollowers() : List.of();
+                return () -> new StepDriver(step, ledger, followers, !isIndexed);
             }
         }
 
@@ -289,20 +278,24 @@ final class UndoLeader {
                         .setSlot(slot)
                         .setStepId(state.getStepId())
                         .setResults(driver.getUnloggedResults());
-                step.logCommand(UndoCommand.newBuilder().setFinish(finish).build(), _ -> reconcileJob(), this::abandon);
+                ByteString command =
+                        UndoCommand.newBuilder().setFinish(finish).build().toByteString();
+                events.awaitWithRetries(() -> shard.propose(command), _ -> reconcileJob(), this::abandon);
             }
         }
 
         /** A failure outside any one mailbox may have lost track of some. The coordinator's next poll starts a new job. */
         private void abandon(Throwable failure) {
-            if (isStopped()) {
+            // Applying the step's end cancels the tasks that another attempt has overtaken.
+            if (isStopped() || (finishing && failure instanceof CancellationException)) {
                 return;
             }
             if (!(failure instanceof CancellationException)) {
                 LOG.error("Shard {} restarts its undo step {}", shard.getShard(), state.getStep(), failure);
                 shard.reportIfCorrupt(failure);
+                sessions.discardSession(slot);
             }
-            discardWork();
+            stopJob();
         }
     }
 }

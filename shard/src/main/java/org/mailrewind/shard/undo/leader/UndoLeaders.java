@@ -9,10 +9,11 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.shard.undo.rescan.SpamScanner;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.worker.ShardContext;
+import org.mailrewind.shard.undo.worker.StepSessions;
 import org.mailrewind.shard.undo.worker.UndoResources;
 import org.mailrewind.store.ShardView;
 
-/** Keeps an {@link UndoLeader} for each slot that has work, cached replays or a request in progress. Thread-safe. */
+/** Keeps an {@link UndoLeader} for each slot that has work or a request in progress. Thread-safe. */
 public final class UndoLeaders {
     private static final class Entry {
         final UndoLeader leader;
@@ -25,12 +26,14 @@ public final class UndoLeaders {
 
     private final ShardContext shard;
     private final UndoResources resources;
+    private final StepSessions sessions;
     private final SpamScanner scanner;
     private final Executor leaderThread;
     private final Map<Long, Entry> entriesBySlot = new HashMap<>();
     private volatile long term = UndoLeader.NOT_LEADING;
 
-    public UndoLeaders(ShardContext shard, UndoResources resources, SpamScanner scanner) {
+    public UndoLeaders(ShardContext shard, UndoResources resources, StepSessions sessions, SpamScanner scanner) {
+        this.sessions = sessions;
         this.shard = shard;
         this.resources = resources;
         this.scanner = scanner;
@@ -48,7 +51,7 @@ public final class UndoLeaders {
         return term != UndoLeader.NOT_LEADING;
     }
 
-    /** Cancels the running tasks, without waiting for them. */
+    /** See {@link UndoLeader#stopLeading}. */
     public synchronized void stopLeading() {
         term = UndoLeader.NOT_LEADING;
         entriesBySlot.values().forEach(entry -> entry.leader.stopLeading());
@@ -83,7 +86,7 @@ public final class UndoLeaders {
 
     private synchronized Entry openEntry(long slot) {
         return entriesBySlot.computeIfAbsent(
-                slot, _ -> new Entry(new UndoLeader(shard, resources, scanner, slot, term)));
+                slot, _ -> new Entry(new UndoLeader(shard, resources, sessions, scanner, slot, term)));
     }
 
     private synchronized void endRequest(long slot, Entry entry) {

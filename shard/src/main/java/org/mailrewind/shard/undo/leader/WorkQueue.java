@@ -2,15 +2,17 @@ package org.mailrewind.shard.undo.leader;
 
 import org.mailrewind.rpc.NodeAddress;
 
-/** Says which workers may take a waiting mailbox. */
+/** Says which replica should take a waiting mailbox. See {@link TaskDispatcher} for when another one does. */
 sealed interface WorkQueue {
     enum Local implements WorkQueue {
-        /** For the leader's workers, first and one to a task, because these mailboxes could become the step's tail. */
+        /** Only for the leader's workers, first and one to a task, because these mailboxes could become the step's tail. */
         PRIORITY,
-        /** For the leader's workers, and except in a commit for any follower. */
+        /** The leader keeps the mailbox's replay. */
+        CACHED,
+        /** No replica is known to keep the mailbox's replay. */
         COMMON
     }
 
-    /** For the follower that keeps the mailbox's replay. */
+    /** The follower keeps the mailbox's replay. */
     record Follower(NodeAddress address) implements WorkQueue {}
 }

@@ -144,6 +144,7 @@ final class ScratchShard implements ShardContext, AutoCloseable {
     @Override
     public void close() {
         engine.onLeaderStop();
+        engine.close();
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }

@@ -32,8 +32,10 @@ public record BatchResult(Map<MailboxId, MailboxResult> mailboxes, StepResults u
         mailboxes.forEach((id, result) -> {
             switch (result) {
                 case MailboxResult.Finished _ -> proto.addFinishedMailboxes(id.value());
-                case MailboxResult.Built built -> proto.addParts(built.part());
-                case MailboxResult.Deferred _, MailboxResult.Failed _ -> proto.addReturnedMailboxes(id.value());
+                case MailboxResult.Built built ->
+                    proto.addParts(built.part()).setNeedsExclusiveAccess(built.needsExclusiveAccess());
+                case MailboxResult.Deferred _, MailboxResult.ForeignStage _, MailboxResult.Failed _ ->
+                    proto.addReturnedMailboxes(id.value());
             }
         });
         return proto.build();

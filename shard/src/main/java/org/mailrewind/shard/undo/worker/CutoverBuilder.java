@@ -27,6 +27,9 @@ public final class CutoverBuilder {
     private boolean isSinglePart;
     private boolean isPublished;
 
+    /** A change of leader can lose a part that this builder has counted. */
+    private @Nullable CutoverPart lastStagedPart;
+
     /**
      * @param firstOpenUndo the lowest undo that can still cut a mailbox over
      * @param maxInlineChangeCount a cutover with more changes is staged
@@ -47,6 +50,16 @@ public final class CutoverBuilder {
         return isSinglePart;
     }
 
+    /** Returns whether the last part belongs to a stage. */
+    boolean isStaging() {
+        return parts.isStaging();
+    }
+
+    /** Returns whether the mailbox has an open stage that this builder can continue. */
+    boolean ownsStage(StoredMailbox mailbox) {
+        return parts.canContinueStage(mailbox) || parts.isLastPartMissing(mailbox);
+    }
+
     /** Returns whether the mailbox's writes must be refused until the next part. None conflicts with the final folding. */
     public boolean needsExclusiveAccess() {
         return !isPublished && parts.isOutpaced();
@@ -58,6 +71,9 @@ public final class CutoverBuilder {
      * @return null below the latest feature level, because replay has only the latest rules; the commit then waits for the upgrade
      */
     public @Nullable CutoverPart buildNextPart(StoredMailbox mailbox, long timeMs, BooleanSupplier isCancelled) {
+        if (parts.isLastPartMissing(mailbox)) {
+            return lastStagedPart;
+        }
         isSinglePart = false;
         isPublished = mailbox.hasAppliedUndo(undo);
         CutoverPart.Builder part =
@@ -78,7 +94,10 @@ public final class CutoverBuilder {
             isSinglePart = !parts.isStaging();
             part.setTotals(replayer.getSerializedTotals(mailbox));
         }
-        return part.setData(encoded.data()).setRowCount(encoded.rowCount()).build();
+        CutoverPart built =
+                part.setData(encoded.data()).setRowCount(encoded.rowCount()).build();
+        lastStagedPart = parts.isStaging() ? built : null;
+        return built;
     }
 
     private NoticeRoot createNoticeHeader(long timeMs) {

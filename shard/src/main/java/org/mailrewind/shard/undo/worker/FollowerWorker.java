@@ -1,22 +1,17 @@
 package org.mailrewind.shard.undo.worker;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
-import org.mailrewind.shard.proto.UndoState;
-import org.mailrewind.shard.undo.state.RescanRows;
-import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.ShardView;
 
 /**
- * Runs the leader's tasks on a follower, and keeps their replays for the commit. Thread-safe.
+ * Runs the leader's tasks on a follower. Thread-safe.
  *
  * <p>A follower's state is a prefix of the log, and a part applies only to the mailbox state that it was built from. So
  * a follower that lags causes a conflict, never a wrong result. The leader repeats whatever does not complete.
@@ -24,92 +19,92 @@ import org.mailrewind.store.ShardView;
 public final class FollowerWorker {
     private static final FollowerResult DECLINED = FollowerResult.getDefaultInstance();
 
-    /** The cache belongs to one term, because a forced recovery can replace the history that it was built from. */
-    private record Session(long term, long stepId, ReplayCache cache, StepWorker worker, AtomicBoolean stopped) {}
+    /** How long the next part of a stage waits for this replica to apply the previous one, or to finish building it. */
+    private static final long STAGE_POLL_INTERVAL_MS = 5;
+
+    private static final int MAX_STAGE_POLL_COUNT = 2_000;
 
     private final ShardContext shard;
     private final UndoResources resources;
-    private final Map<Long, Session> sessionsBySlot = new HashMap<>();
-    private boolean closed;
+    private final StepSessions sessions;
 
-    public FollowerWorker(ShardContext shard, UndoResources resources) {
+    public FollowerWorker(ShardContext shard, UndoResources resources, StepSessions sessions) {
         this.shard = shard;
         this.resources = resources;
+        this.sessions = sessions;
     }
 
-    /** Declines an optional task while the shards that this node leads need its workers. */
     public CompletableFuture<FollowerResult> submit(FollowerTask task) {
-        return task.getMailboxesCount() == 0
-                        || (task.getOptional()
-                                && resources.backloggedShardCount().get() > 0)
-                ? CompletableFuture.completedFuture(DECLINED)
-                : CompletableFuture.supplyAsync(
-                        () -> runTask(task), resources.threads().workers());
-    }
-
-    /** Frees the kept replays unless the undo can still use them in {@code state}. */
-    public synchronized void releaseUnused(UndoState state) {
-        Session session = sessionsBySlot.get(state.getSlot());
-        if (session != null && !session.cache().isUsableIn(state)) {
-            releaseSession(state.getSlot());
+        // Background work keeps waiting while any leader has work to offer.
+        resources.pacer().markBusy();
+        Executor workers = resources.threads().workers();
+        if (task.getMailboxesCount() == 0) {
+            return CompletableFuture.supplyAsync(
+                    () -> task.getListsCache() ? listCache(task.getSlot()) : DECLINED,
+                    resources.threads().urgent());
         }
-    }
-
-    public synchronized void release() {
-        List.copyOf(sessionsBySlot.keySet()).forEach(this::releaseSession);
-    }
-
-    private void releaseSession(long slot) {
-        Session session = sessionsBySlot.remove(slot);
-        if (session != null) {
-            session.stopped().set(true);
-            session.cache().close();
+        if (task.hasStageIndex()) {
+            return continueStage(task, 0);
         }
+        if (!resources.backlog().tryStartFollowerTask(task.getOptional(), task.getRemainingMs())) {
+            return CompletableFuture.completedFuture(DECLINED);
+        }
+        return CompletableFuture.supplyAsync(() -> runTask(task, StepWorker.Mode.FOLLOWER), workers)
+                .whenComplete((_, _) -> resources.backlog().endFollowerTask());
     }
 
-    public synchronized void close() {
-        closed = true;
-        release();
+    private FollowerResult listCache(long slot) {
+        ReplayCache cache = sessions.findCache(slot);
+        FollowerResult.Builder result = FollowerResult.newBuilder();
+        if (cache != null) {
+            cache.listIds().forEach(id -> result.addCachedMailboxes(id.value()));
+        }
+        return result.build();
     }
 
-    private FollowerResult runTask(FollowerTask task) {
+    /** Builds the next part of a stage that this replica opened as the leader. */
+    private CompletableFuture<FollowerResult> continueStage(FollowerTask task, int pollCount) {
+        MailboxId id = new MailboxId(task.getMailboxes(0));
+        ReplayCache cache = sessions.findCache(task.getSlot());
+        if (cache == null || !(cache.isLocked(id) || cache.isStaging(id)) || pollCount > MAX_STAGE_POLL_COUNT) {
+            return CompletableFuture.completedFuture(DECLINED);
+        }
+        UndoResources.Threads threads = resources.threads();
+        return CompletableFuture.supplyAsync(() -> !cache.isLocked(id) && hasApplied(task), threads.urgent())
+                .thenCompose(isReady -> {
+                    if (!isReady) {
+                        return CompletableFuture.supplyAsync(
+                                        () -> pollCount + 1,
+                                        CompletableFuture.delayedExecutor(
+                                                STAGE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, threads.urgent()))
+                                .thenCompose(count -> continueStage(task, count));
+                    }
+                    return task.getWritesHeld()
+                            ? CompletableFuture.supplyAsync(
+                                    () -> runTask(task, StepWorker.Mode.WRITES_HELD), threads.urgent())
+                            : CompletableFuture.supplyAsync(
+                                    () -> runTask(task, StepWorker.Mode.LEADER), threads.workers());
+                });
+    }
+
+    private boolean hasApplied(FollowerTask task) {
         try (ShardView view = shard.openView()) {
-            UndoState state = UndoRows.readState(view, task.getSlot());
-            Session current = state.getStepId() == task.getStepId() && !state.getDone() && !RescanRows.isPending(state)
-                    ? openSession(task.getTerm(), state, view)
-                    : null;
-            if (current == null) {
-                return DECLINED;
-            }
-            resources.followerMailboxes().increment(task.getMailboxesCount());
-            List<MailboxId> ids =
-                    task.getMailboxesList().stream().map(MailboxId::new).toList();
-            BatchResult result = current.worker().runTask(view, ids, StepWorker.Mode.FOLLOWER);
-            return current.stopped().get() ? DECLINED : result.toProto();
+            return view.getAppliedIndex() >= task.getStageIndex();
         }
     }
 
-    private synchronized @Nullable Session openSession(long term, UndoState state, ShardView view) {
-        Session previous = sessionsBySlot.get(state.getSlot());
-        if (closed || (previous != null && term < previous.term())) {
-            return null;
+    private FollowerResult runTask(FollowerTask task, StepWorker.Mode mode) {
+        StepSession session = sessions.openSession(task.getSlot(), task.getStepId());
+        if (session == null || (task.hasGapEndPosition() && task.getGapEndPosition() != session.getGapEndPosition())) {
+            return DECLINED;
         }
-        if (previous != null && term == previous.term() && state.getStepId() <= previous.stepId()) {
-            return state.getStepId() == previous.stepId() ? previous : null;
+        resources.followerMailboxes().increment(task.getMailboxesCount());
+        List<MailboxId> ids =
+                task.getMailboxesList().stream().map(MailboxId::new).toList();
+        try {
+            return session.runTask(ids, mode).toProto();
+        } catch (CancellationException _) {
+            return DECLINED;
         }
-        ReplayCache cache;
-        if (previous != null && term == previous.term() && previous.cache().isUsableIn(state)) {
-            previous.stopped().set(true);
-            cache = previous.cache();
-        } else {
-            releaseSession(state.getSlot());
-            cache = new ReplayCache(state.getRepair());
-        }
-        AtomicBoolean stopped = new AtomicBoolean();
-        StepWorker worker = new StepWorker(shard, resources, state, ShardPlan.create(view, state), cache, stopped::get);
-        worker.setSkippedIds(UndoRows.listSkippedIds(state));
-        Session session = new Session(term, state.getStepId(), cache, worker, stopped);
-        sessionsBySlot.put(state.getSlot(), session);
-        return session;
     }
 }

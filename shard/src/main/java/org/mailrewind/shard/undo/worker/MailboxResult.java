@@ -10,7 +10,10 @@ public sealed interface MailboxResult {
     /** The next part of the mailbox's cutover is ready to be logged. */
     record Built(CutoverPart part, boolean needsExclusiveAccess) implements MailboxResult {}
 
-    /** The mailbox waits for memory or a higher feature level, or is too large for a follower. */
+    /** The mailbox has an open stage that this replica cannot continue. */
+    record ForeignStage() implements MailboxResult {}
+
+    /** The mailbox waits for memory, another task or a higher feature level, or is too large for a follower. */
     record Deferred() implements MailboxResult {}
 
     /** The mailbox waits for the operator. If it {@code isOversized}, it exceeds a limit of size or memory. */

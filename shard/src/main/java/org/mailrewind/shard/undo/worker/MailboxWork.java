@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo.worker;
 
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
+import org.mailrewind.store.StoredMailbox;
 
 /** One mailbox's replay, its cutover so far, and their memory. One thread owns it at a time. */
 final class MailboxWork implements AutoCloseable {
@@ -19,6 +20,19 @@ final class MailboxWork implements AutoCloseable {
             builder = new CutoverBuilder(undo, firstOpenUndo, replayer, options.maxInlineChangeCount());
         }
         return builder;
+    }
+
+    boolean isStaging() {
+        return builder != null && builder.isStaging();
+    }
+
+    boolean ownsStage(StoredMailbox mailbox) {
+        return builder != null && builder.ownsStage(mailbox);
+    }
+
+    /** Call it if the builder's only part will not be logged. */
+    void discardBuilder() {
+        builder = null;
     }
 
     @Override

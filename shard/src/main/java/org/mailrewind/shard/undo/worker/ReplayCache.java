@@ -1,7 +1,11 @@
 package org.mailrewind.shard.undo.worker;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.MailboxId;
@@ -11,11 +15,15 @@ import org.mailrewind.shard.undo.state.StageRanges;
 
 /**
  * Keeps one replica's replays of one repair between tasks: from the replay step to the commit, and from one part of a
- * cutover to the next. It evicts nothing, because each entry is used once. Thread-safe.
+ * cutover to the next, whichever replica leads. It evicts nothing, because each entry is used once. Thread-safe.
  */
 public final class ReplayCache {
     private final ResolvedRepair repair;
     private final Map<MailboxId, MailboxWork> entries = new HashMap<>();
+    private final Set<MailboxId> lockedIds = new HashSet<>();
+    private final Set<MailboxId> longRunningIds = new HashSet<>();
+    private final Set<MailboxId> finishedIds = new HashSet<>();
+    private boolean isLeading;
     private volatile boolean closed;
 
     public ReplayCache(ResolvedRepair repair) {
@@ -29,15 +37,69 @@ public final class ReplayCache {
                 && (!state.getDone() || state.getStep() == UndoStep.UNDO_STEP_REPLAY);
     }
 
+    /**
+     * Only a leader keeps entries beyond the cache's size limit. A follower may never be asked for such an entry, whose
+     * memory the shards that its node leads can be waiting for.
+     */
+    synchronized void setLeading(boolean leading) {
+        isLeading = leading;
+        if (!leading) {
+            List.copyOf(entries.keySet()).stream().map(this::take).forEach(work -> {
+                if (work != null) {
+                    put(work);
+                }
+            });
+        }
+    }
+
+    /** Returns false if another task is processing the mailbox. Otherwise call {@link #unlock} afterwards. */
+    synchronized boolean tryLock(MailboxId id) {
+        return lockedIds.add(id);
+    }
+
+    synchronized void unlock(MailboxId id) {
+        lockedIds.remove(id);
+    }
+
+    synchronized boolean isLocked(MailboxId id) {
+        return lockedIds.contains(id);
+    }
+
     /** Takes ownership of {@code work}. */
     synchronized void put(MailboxWork work) {
-        if (closed || entries.putIfAbsent(work.replayer.getId(), work) != null) {
+        work.lease.leaveCache();
+        if (closed
+                || finishedIds.contains(work.replayer.getId())
+                || !(work.lease.tryEnterCache() || isLeading)
+                || entries.putIfAbsent(work.replayer.getId(), work) != null) {
             work.close();
         }
     }
 
     public synchronized boolean contains(MailboxId id) {
-        return entries.containsKey(id);
+        return entries.containsKey(id) || lockedIds.contains(id);
+    }
+
+    /** Includes the mailboxes that tasks are processing. */
+    synchronized List<MailboxId> listIds() {
+        List<MailboxId> ids = new ArrayList<>(entries.keySet());
+        ids.addAll(lockedIds);
+        return ids;
+    }
+
+    /** Returns whether the mailbox's last part on this replica belonged to a stage. */
+    synchronized boolean isStaging(MailboxId id) {
+        MailboxWork work = entries.get(id);
+        return work != null && work.isStaging();
+    }
+
+    /** Notes that the mailbox could become the tail of the commit. */
+    public synchronized void markLongRunning(MailboxId id) {
+        longRunningIds.add(id);
+    }
+
+    public synchronized boolean isLongRunning(MailboxId id) {
+        return longRunningIds.contains(id) || isStaging(id);
     }
 
     synchronized @Nullable MailboxWork take(MailboxId id) {
@@ -53,6 +115,16 @@ public final class ReplayCache {
         if (work != null) {
             work.close();
         }
+    }
+
+    /** Discards the mailbox's work, and any that a repeated task still returns in this step. */
+    public synchronized void markFinished(MailboxId id) {
+        finishedIds.add(id);
+        discard(id);
+    }
+
+    synchronized void beginStep() {
+        finishedIds.clear();
     }
 
     public synchronized void close() {

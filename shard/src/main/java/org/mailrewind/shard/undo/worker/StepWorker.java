@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,10 @@ public final class StepWorker {
     private final ReplayCache cache;
     private final BooleanSupplier isStopped;
     private volatile Set<MailboxId> skippedIds = Set.of();
+    private final Set<MailboxId> idsWithDiscardableStage = ConcurrentHashMap.newKeySet();
+
+    /** The totals of the replays that outlasted their task's time slice, and may have outlasted the leadership too. */
+    private final Map<MailboxId, UndoTotals> slowTotalsById = new ConcurrentHashMap<>();
 
     /** Replaces {@link #plan} for the mailboxes that other undos cut over during the step. */
     private volatile ShardPlan latestPlan;
@@ -97,16 +102,16 @@ public final class StepWorker {
         return skippedIds.contains(id);
     }
 
-    /** Processes a prefix of {@code ids}, which is empty only if the step has stopped. */
-    public BatchResult runTask(List<MailboxId> ids, Mode mode) {
-        if (isStopped.getAsBoolean()) {
-            return BatchResult.EMPTY;
-        }
-        try (ShardView view = shard.openView()) {
-            return runTask(view, ids, mode);
-        }
+    /** Lets tasks discard the mailbox's open stage instead of returning {@link MailboxResult.ForeignStage}. */
+    public void allowStageDiscard(MailboxId id) {
+        idsWithDiscardableStage.add(id);
     }
 
+    public void forbidStageDiscards() {
+        idsWithDiscardableStage.clear();
+    }
+
+    /** Processes a prefix of {@code ids}, which has at least one of them. */
     BatchResult runTask(ShardView view, List<MailboxId> ids, Mode mode) {
         try (PacedTask pace = new PacedTask(resources.pacer())) {
             return new Task(view, pace, mode).processMailboxes(ids);
@@ -177,6 +182,9 @@ public final class StepWorker {
         }
 
         private MailboxResult processMailbox(MailboxId id) {
+            if (!cache.tryLock(id)) {
+                return DEFERRED;
+            }
             ownedWork = cache.take(id);
             try {
                 StoredMailbox mailbox = view.findMailbox(id);
@@ -193,6 +201,7 @@ public final class StepWorker {
                 if (ownedWork != null) {
                     ownedWork.close();
                 }
+                cache.unlock(id);
             }
         }
 
@@ -201,6 +210,13 @@ public final class StepWorker {
                 mailboxCount++;
                 return FINISHED;
             }
+            UndoTotals slowTotals = slowTotalsById.get(mailbox.getId());
+            if (slowTotals != null) {
+                totals.add(slowTotals);
+                mailboxCount++;
+                return returnWork(new MailboxResult.Finished(true));
+            }
+            long startNanos = pace.getElapsedNanos();
             MailboxWork work = openWork(mailbox);
             long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes() / 2;
             long newVerbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
@@ -209,6 +225,9 @@ public final class StepWorker {
             work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
             if (state.getStep() == UndoStep.UNDO_STEP_REPLAY) {
                 PartBuilder.checkChangeSize(work.replayer.getMaxChangeBytes());
+            }
+            if (pace.getElapsedNanos() - startNanos > TIME_SLICE_NANOS) {
+                slowTotalsById.put(mailbox.getId(), mailboxTotals);
             }
             totals.add(mailboxTotals);
             mailboxCount++;
@@ -226,6 +245,14 @@ public final class StepWorker {
                 mailboxCount++;
                 return FINISHED;
             }
+            if (mode == Mode.FOLLOWER && mailbox.hasOverlay()) {
+                return returnWork(DEFERRED);
+            }
+            if (mailbox.hasOpenStage()
+                    && (ownedWork == null || !ownedWork.ownsStage(mailbox))
+                    && !idsWithDiscardableStage.contains(mailbox.getId())) {
+                return returnWork(new MailboxResult.ForeignStage());
+            }
             MailboxWork work = openWork(mailbox);
             long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes();
             CutoverBuilder builder = work.getBuilder(
@@ -234,8 +261,11 @@ public final class StepWorker {
                     resources.options());
             CutoverPart part = builder.buildNextPart(mailbox, shard.getTimeMs(), () -> checkProgress(work, maxBytes));
             countVerbs(work.replayer);
-            if (mode != Mode.FOLLOWER) {
+            if (mode != Mode.FOLLOWER || !builder.isSinglePart()) {
                 work.lease.growTo(work.replayer.estimateSizeBytes(), maxBytes);
+                if (mode == Mode.FOLLOWER) {
+                    work.discardBuilder();
+                }
                 keepWork(work);
             }
             if (part == null || (mode == Mode.FOLLOWER && !builder.isSinglePart())) {
@@ -261,8 +291,7 @@ public final class StepWorker {
                 ownedWork.close();
             }
             if (!accounts.containsKey(mailbox.getId())) {
-                // A commit finds most mailboxes in the cache.
-                int count = state.getStep() == UndoStep.UNDO_STEP_COMMIT ? 1 : ACCOUNT_BATCH_SIZE;
+                int count = remainingIds.size() > 1 && cache.contains(remainingIds.get(1)) ? 1 : ACCOUNT_BATCH_SIZE;
                 accounts = view.findAccounts(remainingIds.subList(0, Math.min(count, remainingIds.size())));
             }
             Address address = new Address(
@@ -283,6 +312,14 @@ public final class StepWorker {
                 latestPlan = selected;
             }
             return selected;
+        }
+
+        /** Puts the present mailbox's work back into the cache, unchanged. */
+        private MailboxResult returnWork(MailboxResult result) {
+            if (ownedWork != null) {
+                keepWork(ownedWork);
+            }
+            return result;
         }
 
         private void keepWork(MailboxWork work) {

@@ -9,7 +9,7 @@ import org.mailrewind.rpc.NodeAddress;
  * @param workerCount the threads that replay mailboxes, for all shards together
  * @param cacheBytes the heap for replays that are kept for the commit; a mailbox that does not fit is replayed again
  * @param maxInlineChangeCount a cutover with more changes is staged
- * @param isSlowNode tells which followers get no tasks; it must not block
+ * @param isSlowNode tells which followers get only the mailboxes whose replays they keep; it must not block
  */
 public record UndoOptions(
         int workerCount, long cacheBytes, int maxInlineChangeCount, Predicate<NodeAddress> isSlowNode) {

@@ -3,7 +3,6 @@ package org.mailrewind.shard.undo.worker;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.shard.undo.pacing.Pacer;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
@@ -12,14 +11,13 @@ import org.mailrewind.shard.undo.pacing.UndoMemory;
  * What the undo engines of one node share.
  *
  * @param followerMailboxes counts the mailboxes of the tasks that this node has accepted as a follower
- * @param backloggedShardCount the number of shards that this node leads and that have mailboxes waiting for its workers
  */
 public record UndoResources(
         UndoOptions options,
         Threads threads,
         Pacer pacer,
         UndoMemory memory,
-        AtomicInteger backloggedShardCount,
+        NodeBacklog backlog,
         ReplayMetrics replayMetrics,
         Counter cutoverConflicts,
         Counter followerMailboxes) {
@@ -41,7 +39,7 @@ public record UndoResources(
                 threads,
                 pacer,
                 memory,
-                new AtomicInteger(),
+                new NodeBacklog(options.workerCount(), pacer::getNanos),
                 new ReplayMetrics(registry),
                 registry.counter("mailrewind.undo.cutover.conflicts"),
                 registry.counter("mailrewind.undo.follower.mailboxes"));

@@ -2,6 +2,7 @@ package org.mailrewind.shard.undo.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mailrewind.shard.undo.leader.WorkQueue.Local.CACHED;
 import static org.mailrewind.shard.undo.leader.WorkQueue.Local.COMMON;
 
 import java.util.List;
@@ -27,10 +28,18 @@ class MailboxTableTest {
     @Test
     void preferredMailboxesAreAssignedFirst() {
         table.preferMailboxes(id -> id.value() % 2 == 0);
+        table.moveQueued(COMMON, CACHED);
 
-        assertThat(table.assignFirst(COMMON, 2)).containsExactly(ids.get(1), ids.get(3));
-        assertThat(table.assignFirst(COMMON, 2)).containsExactly(ids.get(5));
-        assertThat(table.assignFirst(COMMON, 10)).containsExactly(ids.get(0), ids.get(2), ids.get(4));
+        assertThat(table.assignFirst(CACHED, 2)).containsExactly(ids.get(1), ids.get(3));
+        assertThat(table.assignFirst(CACHED, 2)).containsExactly(ids.get(5));
+        assertThat(table.assignFirst(CACHED, 10)).containsExactly(ids.get(0), ids.get(2), ids.get(4));
+    }
+
+    @Test
+    void mailboxesWithoutAKeptReplayStayInKeyOrder() {
+        table.preferMailboxes(id -> id.value() % 2 == 0);
+
+        assertThat(table.assignFirst(COMMON, 10)).isEqualTo(ids);
     }
 
     @Test
