@@ -10,15 +10,28 @@
 | damage-4 | A resent email got the placeholder of the first. | The upload of an accepted email stayed available to retries. | Only a transaction that has missed its deadline leaves uploads behind. |
 | damage-5 | A lagging replica's return stopped the shard. | Its answer *unknown* made the other two declare their checkpoints damaged. | A replica in service takes no answer but *damaged* as a result. |
 
+**The rest of damage-1, -3 and -5.** Those fixes erased nothing, but left the email unreadable, the shard without its third replica, or the intact part only in a file.
+
+| Change | Reason |
+| --- | --- |
+| A download may contain a value that a serving leader has damaged too. | The copy is no worse than its source. A leader that does not serve still leaves service for a salvage; otherwise the two paths would race. |
+| The placeholder waits for every storage node, and a replica that has moved supplies its values before its deletion. | The move now completes, so the replica with the intact copy is no longer a member, and nothing records its node. |
+| A replica marks each value that it reports as damaged with a file. | After a restart of all nodes, the returning one would otherwise find nothing to supply. |
+| The leader searches the backup, and three damaged copies are merged bit by bit. | Both have the exact bytes, which the checksum confirms. |
+| A replica answers *damaged* only after it has searched its log (audit-4, found by another tester). | A leader that writes checkpoints for the backup has a shorter log than its followers. |
+| The command carries the bytes of the intact row. A salvage keeps an intact text too. | The apply thread reads no value. |
+
+Keeping the move unfinished until the value is repaired was rejected: a dead node would stay a host, whose answer the fence can need.
+
+**Cost.** The placeholder waits while any storage node is down, or the backup's store fails. A search of the backup can read the log of a checkpoint interval.
+
 **What remains.**
 
-- After damage-1's trigger the new replica cannot copy the shard, and the returning node is not asked for the value. The email stays unreadable, and nothing is erased.
-- In damage-5 the shard serves, but the lagging replica cannot download the checkpoint while that body exists.
-- damage-3 only preserves the bytes. The email itself still loses both parts, and kept attachments are in the store's packed format.
-- The leader does not wait for its followers to search their logs.
+- The text's row holds the MIME boundaries, and the first and last line of each attachment. Without it, a client shows the surviving base64 lines as text.
+- A replica that has moved supplies a value only at the same position, so not if a compaction has moved it since that node stopped.
 
-**Tests.** `ReplicatedShardTest.bodyThatIsDamagedOnAllReplicasIsRepairedFromTheLog` and `EmailUploaderTest.uploadOfAnAcceptedEmailIsNotReused`. The others have only
-the tester's scripts.
+**Tests.** `ReplicatedShardTest.bodyThatIsDamagedOnAllReplicasIsRepairedFromTheLog` and `EmailUploaderTest.uploadOfAnAcceptedEmailIsNotReused`. Six later cases of
+`ReplicatedShardTest` cover the table above, and `history/damage_backup_supplies_lost_body.py` the search of the backup.
 
 **A regression of the fix of damage-5,** found by `RecoveryIT.majorityResumesAndTheLastCurrentCopyIsSalvaged`. The only current replica had the damage. It was
 elected and stayed in service, but could commit nothing, because no peer could copy its checkpoint. The status said "an election is in progress" for ever.

@@ -3,7 +3,7 @@
 
 Trigger:  an email has 7 KB of text and an attachment of 100 KB, which the store keeps as two values with their own checksums. One byte
           of the attachment is damaged on each replica. In the scenario `text`, one byte of the text is.
-Expected: the value that is intact on every replica stays readable, or is at least in the kept data.
+Expected: the value that is intact on every replica stays readable. An attachment's first and last line belong to the text's value.
 Got:      the placeholder replaces both values, and the kept data has only the damaged one.
 Control:  one replica has no damage.
 """
@@ -13,10 +13,10 @@ import hashlib
 import sys
 
 sys.dont_write_bytecode = True
-from damage_support import (ADDRESS, FILLER_ADDRESS, PLACEHOLDER, SMALL_LOG_OPTION, build_text, damage_segments, fetch_email, find_files,
+from damage_support import (ADDRESS, FILLER_ADDRESS, PLACEHOLDER, SMALL_LOG_OPTION, build_text, damage_segments, fetch_email,
                             log_status, trigger_checkpoint)
 from local_cluster import run_reproduction
-from record_support import LoggedCluster, deliver_email, log_progress
+from record_support import LoggedCluster, deliver_email
 
 
 def reproduce(options) -> str | None:
@@ -26,7 +26,7 @@ def reproduce(options) -> str | None:
                b"Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\nContent-Type: text/plain\r\n\r\n" + text
                + b"--b\r\nContent-Type: application/pdf\r\nContent-Transfer-Encoding: base64\r\n\r\n" + encoded + b"--b--\r\n")
     markers = {"attachment": attachment[50_000:50_032], "text": text[3000:3060]}
-    intact_name, intact_part = ("text", text) if options.scenario == "attachment" else ("attachment", encoded)
+    intact_name, intact_part = ("text", text) if options.scenario == "attachment" else ("attachment", encoded[78:-78])
     with LoggedCluster(options.base_port, (SMALL_LOG_OPTION,), shard_count=1, heap="384m") as cluster:
         cluster.create_mailboxes([ADDRESS, FILLER_ADDRESS])
         deliver_email(cluster, [ADDRESS], content)
@@ -36,14 +36,8 @@ def reproduce(options) -> str | None:
             damage_segments(cluster, name, markers[options.scenario])
         email = fetch_email(cluster)
         log_status(cluster, "storage1")
-        if intact_part in email:
-            return None
-        paths = [path for name in cluster.storage_nodes for path in find_files(cluster, name, markers[intact_name])]
-        log_progress(f"files that still contain the {intact_name}: {[str(path.relative_to(cluster.directory)) for path in paths]}")
-        if any("kept" in path.parts for path in paths):
-            return None
-        return (f"the {intact_name} was intact on all replicas, but is neither in the email ({email.count(PLACEHOLDER)} placeholder lines)"
-                " nor in the kept data")
+        return None if intact_part in email else (
+            f"the {intact_name} was intact on all replicas, but is not in the email ({email.count(PLACEHOLDER)} placeholder lines)")
 
 
 run_reproduction(__doc__, reproduce, ("attachment", "text"))

@@ -35,7 +35,7 @@ def reproduce(options) -> str | None:
             content[-1] ^= 1
             path.write_bytes(content)
         if not retention:
-            assert cluster.run_command("backup", "verify").returncode == (0 if options.control else 1)
+            assert ("is intact" if options.control else "/blocks/") in cluster.run_command("backup", "verify").stdout
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
             instant = read_instant(cluster)

@@ -17,11 +17,13 @@ import java.util.function.LongConsumer;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.Progress;
 import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.restore.ClusterRestore;
 import org.mailrewind.backup.restore.NodeRestore;
 import org.mailrewind.backup.restore.ShardCopy;
+import org.mailrewind.backup.restore.ValueSearch;
 import org.mailrewind.backup.store.BackupException;
 import org.mailrewind.backup.store.EncryptedStore;
 import org.mailrewind.backup.upload.UploadService;
@@ -62,6 +64,10 @@ public final class BackupService implements AutoCloseable {
         server.register(
                 NodeRestore.PREPARE,
                 new NodeRestore(options.store(), options.directory(), agent, raft, shards)::prepareReplicas);
+        shards.setBackupValues((shard, pointer) -> new ValueSearch(
+                        new ClusterBackup(options.store(), agent.getTopology().getInstallationId()).getGroup(shard),
+                        pointer)
+                .findValue());
         uploads = new UploadService(options.store(), options.retention(), options.lagFile(), agent, raft);
         timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
     }
@@ -85,7 +91,14 @@ public final class BackupService implements AutoCloseable {
     /** Damaged blocks of this cluster's own backup are repaired afterwards. */
     public Verification.Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
         return Verification.verifyBackup(
-                backup, backup.id().equals(agent.getTopology().getInstallationId()), progress);
+                backup,
+                (group, blockId) -> {
+                    if (backup.id().equals(agent.getTopology().getInstallationId())) {
+                        // The store of `backup` only reads.
+                        new GroupBackup(options.store(), backup.id(), group.groupId()).putDamageMarker(blockId);
+                    }
+                },
+                progress);
     }
 
     public ClusterRestore.Result restoreCluster(

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.AdminServer;
@@ -139,12 +140,11 @@ final class StorageNode {
                 .description("Age of the latest restorable instant that this node knows of; NaN without a backup")
                 .baseUnit("seconds")
                 .register(context.registry);
-        undo.shareScans(
-                rpcServer,
-                transport.getClient(),
-                () -> Topologies.listStorageNodes(agent.getTopology()).stream()
-                        .map(Topologies::getAddress)
-                        .toList());
+        Supplier<List<NodeAddress>> storageNodes = () -> Topologies.listStorageNodes(agent.getTopology()).stream()
+                .map(Topologies::getAddress)
+                .toList();
+        undo.shareScans(rpcServer, transport.getClient(), storageNodes);
+        shards.setStorageNodes(storageNodes);
         agent.start();
         shards.startHashWrapping(PasswordHashes::wrapIfWeak);
         context.register(

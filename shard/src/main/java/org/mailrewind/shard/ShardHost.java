@@ -21,9 +21,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,8 +54,10 @@ import org.mailrewind.shard.maintenance.PasswordHashWrapper;
 import org.mailrewind.shard.maintenance.ReplaySegmentUpdater;
 import org.mailrewind.shard.maintenance.Scrubber;
 import org.mailrewind.shard.proto.FollowerMessage;
+import org.mailrewind.shard.proto.SegmentValueReference;
 import org.mailrewind.shard.recovery.KeptData;
 import org.mailrewind.shard.recovery.NodeRenewals;
+import org.mailrewind.shard.recovery.ValueOffers;
 import org.mailrewind.shard.recovery.ValueRepairer;
 import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.NodeResources;
@@ -66,6 +70,7 @@ import org.mailrewind.shard.undo.warmup.UndoWarmUp;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.kv.StorageException;
+import org.mailrewind.store.kv.ValuePointer;
 
 /**
  * The shard replicas of one storage node, and the RPC methods that they serve. Thread-safe. The lifecycle methods
@@ -118,10 +123,8 @@ public final class ShardHost implements AutoCloseable {
         rpcServer.register(ShardMethods.MAILBOX, this::handle);
         rpcServer.register(ShardMethods.CONTROL, this::handle);
         rpcServer.register(ReplicaContext.CALL_FOLLOWER, this::handle);
-        ValueRepairer.registerMethod(
-                rpcServer,
-                shard -> Optional.ofNullable(replicas.get(shard))
-                        .map(replica -> replica.getDamagedValues().getRepairer()));
+        ValueRepairer.registerMethod(rpcServer, this::findRepairer, shard -> Files.exists(getDirectory(shard)));
+        new ValueOffers(resources).registerMethod(rpcServer, this::findRepairer);
         Gauge.builder("mailrewind.shard.over.budget", replicas, ShardHost::countShardsOverBudget)
                 .description("Led shards whose byte budget has shortened the retention window")
                 .register(registry);
@@ -161,6 +164,21 @@ public final class ShardHost implements AutoCloseable {
                 checkMs,
                 checkMs,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private Optional<ValueRepairer> findRepairer(int shard) {
+        return Optional.ofNullable(replicas.get(shard))
+                .map(replica -> replica.getDamagedValues().getRepairer());
+    }
+
+    /** See {@link NodeResources#storageNodes}. */
+    public void setStorageNodes(Supplier<List<NodeAddress>> storageNodes) {
+        resources.storageNodes = storageNodes;
+    }
+
+    /** See {@link NodeResources#backupValues}. */
+    public void setBackupValues(BiFunction<Integer, ValuePointer, Optional<byte[]>> backupValues) {
+        resources.backupValues = backupValues;
     }
 
     /** Makes each led shard exceed the bounds of {@code witness}. Call it before the first replica starts. */
@@ -334,9 +352,10 @@ public final class ShardHost implements AutoCloseable {
         raftNode.setHosts(ShardAccess.getGroupId(shard), hosts);
     }
 
-    /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost. */
+    /** Stops a replica that has moved, and keeps the mail that a leader with {@code leaderGaps} may have lost, or has damaged. */
     public synchronized void keepUnsharedMail(int shard, List<Gap> leaderGaps) throws IOException {
         stopReplica(shard);
+        supplyDamagedValues(shard);
         if (leaderGaps.isEmpty() && RaftGroup.getRecoveryEpoch(getLastLogTerm(shard)) == 0) {
             return;
         }
@@ -345,11 +364,23 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
+    private void supplyDamagedValues(int shard) throws IOException {
+        ValueOffers offers = new ValueOffers(resources);
+        Map<NodeAddress, List<SegmentValueReference>> valuesByNode = offers.fetchDamagedValues(shard);
+        if (!valuesByNode.isEmpty()) {
+            try (ShardReplica replica =
+                    new ShardReplica(shard, getDirectory(shard), resources, raftNode, undoFactory)) {
+                offers.supplyValues(replica.getDamagedValues().getRepairer(), valuesByNode);
+            }
+        }
+    }
+
     /** Stops a replica, and deletes its log and its data. After a crash in between, the shard is still listed. */
     public synchronized void deleteReplica(int shard) throws IOException {
         stopReplica(shard);
         // The data goes first: a log can rebuild missing data, but data without its log would look current.
         Database.discard(getDirectory(shard));
+        new ValueOffers(resources).deleteMarkers(shard);
         raftNode.deleteGroup(ShardAccess.getGroupId(shard));
     }
 

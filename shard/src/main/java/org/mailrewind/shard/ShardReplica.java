@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -108,7 +109,8 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
                         resources.availableWriteBytes),
                 resources.scanPool);
         damagedValues = new DamagedValues(
-                new ValueRepairer(this, raftNode.getAddress(), this::findStartedGroup, resources),
+                new ValueRepairer(
+                        this, raftNode.getAddress(), this::findStartedGroup, resources, new ConcurrentHashMap<>()),
                 this::rebuildIfCorrupt);
         undo = factory.create(
                 new ReplicaContext(this, raftNode.getAddress(), resources.rpcClient, resources.filterScheduler));

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +83,7 @@ class ReplicatedShardTest {
             UnknownFieldSet.newBuilder().mergeVarintField(999, 1).build();
     private static final byte[] STRAY_KEY = {(byte) 0xFF, (byte) 0xFF};
     private static final String BODY_SEGMENT = "shard-0/1/1.segment";
+    private static final String ATTACHMENT_SEGMENT = "shard-0/1/2.segment";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final InMemoryNetwork network = new InMemoryNetwork();
@@ -373,7 +377,7 @@ class ReplicatedShardTest {
         long emailId = deliverEmail(email);
         for (Node node : nodes) {
             waitUntilServing(node);
-            waitUntil(() -> node.directory().resolve(BODY_SEGMENT).toFile().length() >= email.length);
+            waitUntil(() -> node.directory().resolve(BODY_SEGMENT).toFile().length() >= createLargeEmail().length);
             RaftGroup<?, ?> group = getGroup(node, 0);
             waitUntil(() -> group.writeCheckpoint()
                     .handle((_, failure) -> failure == null)
@@ -412,16 +416,7 @@ class ReplicatedShardTest {
     void bodyThatIsDamagedOnAllReplicasCostsOnlyItsEmail() throws Exception {
         byte[] email = createLargeEmail();
         long emailId = deliverCheckpointedEmail(email);
-        // The second checkpoint drops the entries of the first.
-        client.call(Requests.deliver("earlier").build()).join();
-        for (Node node : nodes) {
-            RaftGroup<?, ?> group = getGroup(node, 0);
-            long firstIndex = group.getCommittedData().getFirstIndex();
-            waitUntil(() -> {
-                group.writeCheckpoint().exceptionally(_ -> null).join();
-                return group.getCommittedData().getFirstIndex() > firstIndex;
-            });
-        }
+        dropCheckpointedEntries(nodes);
         for (Node node : nodes) {
             damageBody(node);
         }
@@ -436,10 +431,139 @@ class ReplicatedShardTest {
         assertThat(countMessages()).isEqualTo(4);
     }
 
+    private void dropCheckpointedEntries(List<Node> selectedNodes) throws Exception {
+        // The second checkpoint drops the entries of the first.
+        client.call(Requests.deliver("earlier").build()).join();
+        for (Node node : selectedNodes) {
+            RaftGroup<?, ?> group = getGroup(node, 0);
+            long firstIndex = group.getCommittedData().getFirstIndex();
+            waitUntil(() -> {
+                group.writeCheckpoint().exceptionally(_ -> null).join();
+                return group.getCommittedData().getFirstIndex() > firstIndex;
+            });
+        }
+    }
+
+    /** Returns the id of an email that only the segment files still have. */
+    private long deliverUnloggedEmail(byte[] email) throws Exception {
+        long emailId = deliverCheckpointedEmail(email);
+        dropCheckpointedEntries(nodes);
+        return emailId;
+    }
+
+    private static void invertByte(Path path, int offset) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(~value);
+        }
+    }
+
+    private String waitUntilReadable(long emailId, int sizeBytes) throws Exception {
+        waitUntil(() -> tryReadEmail(emailId, sizeBytes).length() == sizeBytes);
+        return tryReadEmail(emailId, sizeBytes);
+    }
+
+    @Test
+    void placeholderWaitsForTheLogsOfTheFollowers() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverCheckpointedEmail(email);
+        List<Node> leaders = new ArrayList<>();
+        for (Node node : nodes) {
+            if (getGroup(node, 0).isLeader()) {
+                leaders.add(node);
+            }
+        }
+        dropCheckpointedEntries(leaders);
+        for (Node node : nodes) {
+            damageBody(node);
+        }
+
+        assertThat(waitUntilReadable(emailId, email.length)).isEqualTo(new String(email, ISO_8859_1));
+    }
+
+    @Test
+    void copiesWithDifferentDamageAreMerged() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverUnloggedEmail(email);
+        for (Node node : nodes) {
+            invertByte(node.directory().resolve(BODY_SEGMENT), 1000 + nodes.indexOf(node));
+        }
+
+        assertThat(waitUntilReadable(emailId, email.length)).isEqualTo(new String(email, ISO_8859_1));
+    }
+
+    @Test
+    void bodyThatIsDamagedOnAllReplicasIsRepairedFromTheBackup() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverUnloggedEmail(email);
+        byte[] segment = Files.readAllBytes(nodes.getFirst().directory().resolve(BODY_SEGMENT));
+        for (Node node : nodes) {
+            node.host()
+                    .setBackupValues((_, pointer) -> Optional.of(
+                            Arrays.copyOfRange(segment, pointer.offset(), pointer.offset() + pointer.sizeBytes())));
+        }
+        for (Node node : nodes) {
+            damageBody(node);
+        }
+
+        assertThat(waitUntilReadable(emailId, email.length)).isEqualTo(new String(email, ISO_8859_1));
+    }
+
+    @ParameterizedTest(name = "the text is lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void placeholderSparesTheIntactRow(boolean isTextLost) throws Exception {
+        String text = new String(createLargeEmail(), ISO_8859_1) + "\r\n";
+        String attachment = Base64.getMimeEncoder().encodeToString(Arrays.copyOf(createLargeEmail(), 8000)) + "\r\n";
+        byte[] email = (text + attachment).getBytes(ISO_8859_1);
+        long emailId = deliverUnloggedEmail(email);
+        for (Node node : nodes) {
+            invertByte(node.directory().resolve(isTextLost ? BODY_SEGMENT : ATTACHMENT_SEGMENT), 1000);
+        }
+
+        assertThat(waitUntilReadable(emailId, email.length))
+                .contains(
+                        "[Lost to disk damage]",
+                        isTextLost ? attachment.substring(100, attachment.length() - 100) : text);
+    }
+
+    @Test
+    void emptiedReplicaCopiesAShardWithALostBody() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverUnloggedEmail(email);
+        Node emptied = nodes.getLast();
+        emptied.host().deleteReplica(0);
+        damageBody(nodes.get(0));
+        damageBody(nodes.get(1));
+
+        emptied.host().startReplica(0, addresses);
+
+        assertThat(waitUntilReadable(emailId, email.length)).contains("[Lost to disk damage]");
+        waitUntilServing(emptied);
+    }
+
+    @Test
+    void movedReplicaSuppliesItsIntactBodyBeforeItsDeletion() throws Exception {
+        byte[] email = createLargeEmail();
+        long emailId = deliverUnloggedEmail(email);
+        Node moved = nodes.getLast();
+        moved.host().setStorageNodes(() -> addresses);
+        moved.host().stopReplica(0);
+        damageBody(nodes.get(0));
+        damageBody(nodes.get(1));
+        waitUntil(() -> tryReadEmail(emailId, email.length).contains("has not been repaired"));
+
+        moved.host().keepUnsharedMail(0, List.of());
+        moved.host().deleteReplica(0);
+
+        assertThat(waitUntilReadable(emailId, email.length)).isEqualTo(new String(email, ISO_8859_1));
+    }
+
     @Test
     void bodyIsNotGivenUpWhileTheReplicaWithAnIntactCopyIsSilent() throws Exception {
         byte[] email = createLargeEmail();
-        long emailId = deliverCheckpointedEmail(email);
+        long emailId = deliverUnloggedEmail(email);
         network.isolate(addresses.getLast());
         damageBody(nodes.get(0));
         damageBody(nodes.get(1));
@@ -448,7 +572,7 @@ class ReplicatedShardTest {
                 || tryReadEmail(emailId, email.length).contains("has not been repaired"));
 
         assertThat(sumCounters("mailrewind.raft.failures")).isZero();
-        assertThat(countMessages()).isEqualTo(2);
+        assertThat(countMessages()).isEqualTo(3);
         network.heal();
         waitUntil(() -> tryReadEmail(emailId, email.length).equals(new String(email, ISO_8859_1)));
     }

@@ -5,14 +5,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.body.BodyRow;
 import org.mailrewind.store.body.BodySegmentTable;
 import org.mailrewind.store.body.BodySegmentTable.Owner;
+import org.mailrewind.store.body.IntactRange;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.Snapshot;
@@ -59,7 +62,11 @@ public final class LostContent {
     /** Several emails can share a chunk. */
     private final Set<ByteString> replacedKeys = new HashSet<>();
 
-    private LostContent(WriteBuffer rows) {
+    /** Takes the key of a lost part. */
+    private final Function<byte[], List<IntactRange>> intactRanges;
+
+    private LostContent(WriteBuffer rows, Function<byte[], List<IntactRange>> intactRanges) {
+        this.intactRanges = intactRanges;
         this.rows = rows;
     }
 
@@ -68,7 +75,11 @@ public final class LostContent {
         try (Snapshot snapshot = database.openBulkSnapshot();
                 WriteBuffer rows = database.openWriteBuffer()) {
             List<String> lostEmails = new ArrayList<>();
-            LostContent content = new LostContent(rows);
+            LostContent content = new LostContent(
+                    rows,
+                    key -> Optional.ofNullable(rows.get(Family.BODIES, key))
+                            .map(IntactRange::listTextRanges)
+                            .orElse(List.of()));
             visitEmails(snapshot, Keys.EMPTY_VALUE, STATE_END_KEY, (email, stored) -> {
                 if (content.completeEmail(email.mailbox(), email.id(), stored, null)) {
                     lostEmails.add(email.describe(rows));
@@ -113,15 +124,16 @@ public final class LostContent {
     }
 
     /**
-     * Replaces the body or chunk that has the value by a placeholder, without reading it or any other value. Returns false
+     * Replaces the body or chunk that has the value by {@code intactRanges} and placeholders, without reading it or any other value. Returns false
      * if the value has moved, or none of {@code emails} exists any longer.
      */
-    static boolean replaceValue(WriteBuffer rows, ValuePointer pointer, List<Email> emails) {
+    static boolean replaceValue(
+            WriteBuffer rows, ValuePointer pointer, List<Email> emails, List<IntactRange> intactRanges) {
         Owner owner = BodySegmentTable.findOwner(rows, pointer);
         if (owner == null || !pointer.equals(rows.findPointer(owner.family(), owner.key()))) {
             return false;
         }
-        LostContent content = new LostContent(rows);
+        LostContent content = new LostContent(rows, _ -> intactRanges);
         boolean replaced = false;
         for (Email email : emails) {
             StoredEmail stored = new EmailTable(rows, email.mailbox()).find(email.id());
@@ -213,11 +225,23 @@ public final class LostContent {
     }
 
     private void replacePart(Part part, ByteString prefix) {
-        ByteString content = prefix.concat(createPlaceholder(NOTICE, LINE_END, part.sizeBytes() - prefix.size()));
+        ByteString content = prefix;
+        for (IntactRange range : intactRanges.apply(part.key())) {
+            int endOffset = range.offset() + range.content().size();
+            if (content.size() < endOffset && endOffset <= part.sizeBytes()) {
+                content = appendPlaceholder(content, range.offset());
+                content = content.concat(range.content().substring(content.size() - range.offset()));
+            }
+        }
+        content = appendPlaceholder(content, part.sizeBytes());
         replacedKeys.add(ByteString.copyFrom(part.key()));
         rows.delete(Family.ATTACHMENTS, part.key());
         rows.delete(Family.BODIES, part.key());
         rows.put(Family.BODIES, part.key(), PackedBody.wrap(content).bodyRow().toByteArray());
+    }
+
+    private static ByteString appendPlaceholder(ByteString content, int endOffset) {
+        return content.concat(createPlaceholder(NOTICE, LINE_END, Math.max(0, endOffset - content.size())));
     }
 
     private static ByteString createPlaceholder(String firstLine, String terminator, int sizeBytes) {

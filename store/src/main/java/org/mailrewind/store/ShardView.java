@@ -5,11 +5,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.NoticeSettings;
-import org.mailrewind.store.body.BodyRow;
 import org.mailrewind.store.body.BodySegment;
 import org.mailrewind.store.body.BodySegmentTable;
+import org.mailrewind.store.body.IntactRange;
 import org.mailrewind.store.database.Snapshot;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.StorageException;
@@ -96,32 +97,30 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         return BodySegmentTable.findOwner(rows, pointer) != null;
     }
 
-    /**
-     * Returns by file name what else a placeholder for the value replaces: the {@code text} of a body whose attachments are
-     * lost, or the stored row of its {@code attachments}. It omits a row that is damaged too.
-     */
-    public Map<String, byte[]> readRowsBeside(ValuePointer pointer) {
+    /** Returns what the other row of a body still holds, if {@code damagedValue} is lost and that row is intact. */
+    public List<IntactRange> readIntactRanges(ValuePointer pointer, byte[] damagedValue) {
+        boolean isTextLost = isBodyRow(pointer);
+        return findOtherRow(pointer)
+                .map(row -> isTextLost ? IntactRange.listRunRanges(damagedValue, row) : IntactRange.listTextRanges(row))
+                .orElse(List.of());
+    }
+
+    private boolean isBodyRow(ValuePointer pointer) {
         BodySegmentTable.Owner owner = BodySegmentTable.findOwner(rows, pointer);
-        if (owner == null) {
-            return Map.of();
-        }
-        boolean isTextLost = owner.family() == Family.BODIES;
-        byte[] row;
+        return owner != null && owner.family() == Family.BODIES;
+    }
+
+    /** Returns the intact one of a body's two rows, as it is stored. {@code pointer} belongs to the damaged one. */
+    public Optional<byte[]> findOtherRow(ValuePointer pointer) {
         try {
-            row = rows.get(isTextLost ? Family.ATTACHMENTS : Family.BODIES, owner.key());
+            return Optional.ofNullable(BodySegmentTable.findOwner(rows, pointer))
+                    .map(owner -> rows.get(isBodyRow(pointer) ? Family.ATTACHMENTS : Family.BODIES, owner.key()));
         } catch (StorageException e) {
             if (e.getDamagedValue() == null) {
                 throw e;
             }
-            return Map.of();
+            return Optional.empty();
         }
-        if (row == null || isTextLost) {
-            return row == null ? Map.of() : Map.of("attachments", row);
-        }
-        BodyRow body = new BodyRow(row, row.length);
-        byte[] text = new byte[body.getTextSizeBytes()];
-        body.unpackText(text, 0);
-        return Map.of("text", text);
     }
 
     /** For a value that several mailboxes share, this reads all of the shard's emails' rows. */

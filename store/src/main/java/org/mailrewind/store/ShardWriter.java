@@ -16,6 +16,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.NoticeSettings;
+import org.mailrewind.store.body.IntactRange;
 import org.mailrewind.store.body.PackedBody;
 import org.mailrewind.store.database.WriteBuffer;
 import org.mailrewind.store.kv.Cursor;
@@ -108,8 +109,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     }
 
     /** See {@link LostContent#replaceValue}. */
-    public boolean replaceLostValue(ValuePointer pointer, List<LostContent.Email> emails) {
-        return LostContent.replaceValue(buffer, pointer, emails);
+    public boolean replaceLostValue(
+            ValuePointer pointer, List<LostContent.Email> emails, List<IntactRange> intactRanges) {
+        return LostContent.replaceValue(buffer, pointer, emails, intactRanges);
     }
 
     /**

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -23,25 +24,26 @@ public final class Verification {
     /** {@code problems} names the missing and damaged objects, up to a limit. */
     public record Result(long objectCount, long sizeBytes, List<String> problems) {}
 
-    private final boolean marksDamage;
+    private final BiConsumer<GroupBackup, String> damageListener;
     private final LongConsumer progress;
     private final AtomicLong objectCount = new AtomicLong();
     private final AtomicLong sizeBytes = new AtomicLong();
     private final List<String> problems = new ArrayList<>();
 
-    private Verification(boolean marksDamage, LongConsumer progress) {
-        this.marksDamage = marksDamage;
+    private Verification(BiConsumer<GroupBackup, String> damageListener, LongConsumer progress) {
+        this.damageListener = damageListener;
         this.progress = progress;
     }
 
-    /** Only reads. {@code progress} receives the number of bytes read so far. */
+    /** {@code progress} receives the number of bytes read so far. */
     public static Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
-        return verifyBackup(backup, false, progress);
+        return verifyBackup(backup, (_, _) -> {}, progress);
     }
 
-    /** With {@code marksDamage} it writes damage markers, which make a running cluster send those blocks again */
-    public static Result verifyBackup(ClusterBackup backup, boolean marksDamage, LongConsumer progress) {
-        Verification verification = new Verification(marksDamage, progress);
+    /** Passes the id of each block that exists but is damaged to {@code damageListener}. */
+    public static Result verifyBackup(
+            ClusterBackup backup, BiConsumer<GroupBackup, String> damageListener, LongConsumer progress) {
+        Verification verification = new Verification(damageListener, progress);
         List<Integer> groups = backup.listGroups();
         verification.verifyObject(() -> backup.readDescriptorObject().getSerializedSize());
         verification.verifyObjects(
@@ -117,8 +119,8 @@ public final class Verification {
             return group.readBlock(id).length;
         } catch (BackupException.DamagedException e) {
             addProblem(e);
-            if (marksDamage && group.isBlockDamaged(id)) {
-                group.putDamageMarker(id);
+            if (group.isBlockDamaged(id)) {
+                damageListener.accept(group, id);
             }
             return 0;
         }

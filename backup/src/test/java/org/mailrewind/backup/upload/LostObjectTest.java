@@ -179,7 +179,9 @@ final class LostObjectTest extends StoreFixture {
             effect.run();
         };
 
-        assertThat(Verification.verifyBackup(backup, true, _ -> {}).problems()).hasSize(2);
+        assertThat(Verification.verifyBackup(backup, GroupBackup::putDamageMarker, _ -> {})
+                        .problems())
+                .hasSize(2);
 
         assertRestores(runCycles(3));
     }

@@ -7,6 +7,7 @@ import org.mailrewind.shard.proto.ReplaceLostValue;
 import org.mailrewind.shard.proto.SegmentValueReference;
 import org.mailrewind.store.LostContent;
 import org.mailrewind.store.ShardWriter;
+import org.mailrewind.store.body.IntactRange;
 import org.mailrewind.store.kv.ValuePointer;
 
 /** Creates and applies {@link ReplaceLostValue}. */
@@ -28,11 +29,14 @@ public final class LostValues {
                 reference.getSegmentNumber(), reference.getOffset(), reference.getSizeBytes(), reference.getChecksum());
     }
 
-    public static ReplaceLostValue createCommand(int shard, ValuePointer pointer, List<LostContent.Email> emails) {
+    public static ReplaceLostValue createCommand(
+            int shard, ValuePointer pointer, List<LostContent.Email> emails, List<IntactRange> intactRanges) {
         ReplaceLostValue.Builder command = ReplaceLostValue.newBuilder().setValue(toReference(shard, pointer));
         emails.forEach(email -> command.addEmailsBuilder()
                 .setMailboxId(email.mailbox().value())
                 .setEmailId(email.id().value()));
+        intactRanges.forEach(range ->
+                command.addIntactRangesBuilder().setOffset(range.offset()).setContent(range.content()));
         return command.build();
     }
 
@@ -42,6 +46,9 @@ public final class LostValues {
                 command.getEmailsList().stream()
                         .map(email -> new LostContent.Email(
                                 new MailboxId(email.getMailboxId()), new EmailId(email.getEmailId())))
+                        .toList(),
+                command.getIntactRangesList().stream()
+                        .map(range -> new IntactRange(range.getOffset(), range.getContent()))
                         .toList());
     }
 }

@@ -20,6 +20,7 @@ import org.mailrewind.shard.recovery.ValueRepairer.Outcome;
 import org.mailrewind.shard.replica.Failures;
 import org.mailrewind.shard.replica.ShardAccess;
 import org.mailrewind.store.LostContent;
+import org.mailrewind.store.body.IntactRange;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
 import org.slf4j.Logger;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The segment values of one replica that fail their checksum. The replica stays in service while each is repaired from a
- * peer, with retries. A value that only the log still holds is rebuilt from that. One that no replica holds is replaced by
- * a placeholder, through the log. Thread-safe.
+ * peer or the backup, with retries. A value that only the log still holds is rebuilt from that. One that none of these holds is
+ * replaced by a placeholder, through the log. Thread-safe.
  */
 public final class DamagedValues implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedValues.class);
@@ -61,6 +62,8 @@ public final class DamagedValues implements AutoCloseable {
     /** A replay from the checkpoint would fail at these again. */
     private final Set<ValuePointer> valuesThatEntriesRead = ConcurrentHashMap.newKeySet();
 
+    private final Set<ValuePointer> valuesAbsentFromBackup = ConcurrentHashMap.newKeySet();
+
     private volatile boolean closed;
 
     public DamagedValues(ValueRepairer repairer, Consumer<Throwable> rebuildReplica) {
@@ -85,6 +88,7 @@ public final class DamagedValues implements AutoCloseable {
                 try {
                     repairWithRetries(pointer);
                 } finally {
+                    valuesAbsentFromBackup.remove(pointer);
                     pending.remove(pointer);
                 }
             });
@@ -115,6 +119,7 @@ public final class DamagedValues implements AutoCloseable {
         for (int attempt = 0; !closed; attempt++) {
             try {
                 if (tryRepair(pointer, attempt)) {
+                    new ValueOffers(repairer.resources()).deleteMarker(replica.getShard(), pointer);
                     return;
                 }
             } catch (IOException | RuntimeException e) {
@@ -147,8 +152,9 @@ public final class DamagedValues implements AutoCloseable {
             }
             damage = e;
         }
-        Outcome outcome =
-                repairer.repairValue(pointer, value -> replica.getDatabase().repairSegmentValue(pointer, value));
+        Outcome outcome = repairer.repairValue(
+                        pointer, value -> replica.getDatabase().repairSegmentValue(pointer, value))
+                .outcome();
         if (outcome == Outcome.REPAIRED) {
             return true;
         }
@@ -164,19 +170,27 @@ public final class DamagedValues implements AutoCloseable {
                 return true;
             }
         } else if (isLostOnPeers && pending.get(pointer) != Progress.UNUSED) {
-            if (pending.get(pointer) != Progress.LOST && repairer.repairFromLog(pointer)) {
+            if (repairer.searchLog(pointer).join()) {
                 return true;
             }
             pending.put(pointer, Progress.LOST);
-            return outcome == Outcome.DAMAGED_ON_PEERS
-                    && replica.isLeading()
-                    && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
-                    && replaceLostValue(pointer);
+            return replica.isLeading()
+                    && (repairFromBackup(pointer)
+                            || (outcome == Outcome.DAMAGED_ON_PEERS
+                                    && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                                    && replaceLostValue(pointer)));
         }
         if (attempt >= 2) {
             pending.replace(pointer, Progress.REPAIRING, Progress.UNREPAIRED);
         }
-        return false;
+        return attempt >= 2 && replica.isLeading() && repairFromBackup(pointer);
+    }
+
+    /** Throws while the backup's store fails, which delays the placeholder. */
+    private boolean repairFromBackup(ValuePointer pointer) {
+        boolean isRepaired = !valuesAbsentFromBackup.contains(pointer) && repairer.repairFromBackup(pointer);
+        valuesAbsentFromBackup.add(pointer);
+        return isRepaired;
     }
 
     private boolean replaceLostValue(ValuePointer pointer) throws IOException {
@@ -189,12 +203,15 @@ public final class DamagedValues implements AutoCloseable {
         }
         List<String> descriptions = replica.read(
                 view -> emails.stream().map(email -> email.describe(view)).toList());
-        Map<String, byte[]> remains = new HashMap<>(replica.read(view -> view.readRowsBeside(pointer)));
-        remains.put("value", replica.getDatabase().readUnverifiedSegmentValue(pointer));
+        byte[] damagedValue = replica.getDatabase().readUnverifiedSegmentValue(pointer);
+        List<IntactRange> intactRanges = replica.read(view -> view.readIntactRanges(pointer, damagedValue));
+        Map<String, byte[]> remains = new HashMap<>(Map.of("value", damagedValue));
+        replica.read(view -> view.findOtherRow(pointer)).ifPresent(row -> remains.put("other-row", row));
         keptData.keepLostValue(replica.getShard(), pointer, remains, descriptions);
         return replica.getProposer()
                 .submit(Command.newBuilder()
-                        .setReplaceLostValue(LostValues.createCommand(replica.getShard(), pointer, emails)))
+                        .setReplaceLostValue(
+                                LostValues.createCommand(replica.getShard(), pointer, emails, intactRanges)))
                 .join()
                 .equals(true);
     }
@@ -221,12 +238,22 @@ public final class DamagedValues implements AutoCloseable {
      * @throws StorageException of kind IO if this replica serves, and the peers' answers decide nothing
      */
     public boolean repairCheckpointValue(ValuePointer pointer, Consumer<byte[]> writer) {
-        Outcome outcome = repairer.repairValue(pointer, writer);
+        Optional<byte[]> ownValue = repairer.findOwnValue(pointer);
+        if (ownValue.isPresent()) {
+            writer.accept(ownValue.get());
+            return true;
+        }
+        ValueRepairer.Result result = repairer.repairValue(pointer, writer);
+        Outcome outcome = result.outcome();
         if (outcome == Outcome.REPAIRED) {
             return true;
         }
-        if (valuesThatEntriesRead.contains(pointer) || !repairer.isDamagedInCheckpoint(pointer)) {
+        if (valuesThatEntriesRead.contains(pointer)) {
             return false;
+        }
+        if (!repairer.isDamagedInCheckpoint(pointer)) {
+            // Refusing a download that is as good as the leader's copy would keep the shard short of a replica.
+            return result.isDamagedOnLeader() && !repairer.isLive(pointer);
         }
         startRepair(pointer);
         return switch (outcome) {

@@ -11,9 +11,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.raft.CommittedData;
 import org.mailrewind.raft.GroupStatus;
@@ -43,14 +47,17 @@ import org.slf4j.LoggerFactory;
  * methods block.
  *
  * @param startedGroup is empty while the group starts, during which it verifies its checkpoint
+ * @param logSearches by value, the search of this replica's log that is running or has found nothing
  */
 public record ValueRepairer(
         ShardAccess replica,
         NodeAddress self,
         Supplier<Optional<RaftGroup<?, ?>>> startedGroup,
-        NodeResources resources) {
+        NodeResources resources,
+        ConcurrentMap<ValuePointer, CompletableFuture<Boolean>> logSearches) {
     private static final Logger LOG = LoggerFactory.getLogger(ValueRepairer.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final long LOG_SEARCH_WAIT_MS = 500;
     private static final int LOG_BATCH_BYTES = 4 << 20;
     private static final RpcMethod<SegmentValueReference, SegmentValue> READ_VALUE =
             RpcMethod.of("shard.ReadSegmentValue", SegmentValueReference.parser(), SegmentValue.parser());
@@ -60,16 +67,23 @@ public record ValueRepairer(
         SUPPLIED,
         DAMAGED,
         ABSENT,
+        NO_REPLICA,
         UNKNOWN,
         SILENT
     }
+
+    /** @param isDamagedOnLeader whether a leader that serves has confirmed the damage */
+    record Result(Outcome outcome, boolean isDamagedOnLeader) {}
+
+    /** {@code response} is empty unless the peer has answered. */
+    private record Reply(Answer answer, SegmentValue response) {}
 
     /** The result of asking every peer once. */
     enum Outcome {
         REPAIRED,
         /** Each peer has a damaged copy. It is also the result without peers. */
         DAMAGED_ON_PEERS,
-        /** Some peers have a damaged copy and the others none, so a replica that one of those replaces may be intact. */
+        /** Each peer has a damaged copy or none, but a replica that has moved may be intact. */
         DAMAGED_OR_ABSENT,
         /** No peer has the value, because they have moved or deleted it, or are empty. */
         ABSENT_ON_PEERS,
@@ -78,15 +92,21 @@ public record ValueRepairer(
         UNKNOWN
     }
 
-    /** Serves the values of the node's replicas. */
-    public static void registerMethod(RpcServer server, IntFunction<Optional<ValueRepairer>> repairers) {
+    /** Serves the values of the node's replicas. {@code isStored} holds for the shards that have data on the node. */
+    public static void registerMethod(
+            RpcServer server, IntFunction<Optional<ValueRepairer>> repairers, IntPredicate isStored) {
         server.register(
                 READ_VALUE,
                 reference -> CompletableFuture.supplyAsync(
                         () -> repairers
                                 .apply(reference.getShard())
-                                .orElseThrow(() -> new IllegalStateException("no such replica"))
-                                .readForPeer(LostValues.toPointer(reference)),
+                                .map(repairer -> repairer.readForPeer(LostValues.toPointer(reference)))
+                                .orElseGet(() -> SegmentValue.newBuilder()
+                                        .setState(
+                                                isStored.test(reference.getShard())
+                                                        ? State.STATE_UNKNOWN
+                                                        : State.STATE_NO_REPLICA)
+                                        .build()),
                         Thread::startVirtualThread));
     }
 
@@ -104,8 +124,24 @@ public record ValueRepairer(
                         .build();
             }
             replica.reportIfCorrupt(e);
-            boolean isLost = e.getDamagedValue() != null && isDamagedInCheckpoint(pointer);
-            return response.setState(isLost ? State.STATE_DAMAGED : State.STATE_UNKNOWN)
+            if (e.getDamagedValue() == null || !isDamagedInCheckpoint(pointer)) {
+                return response.setState(State.STATE_UNKNOWN).build();
+            }
+            new ValueOffers(resources).markDamagedValue(replica.getShard(), pointer);
+            // A longer search continues, and the peer asks again.
+            if (searchLog(pointer)
+                    .copy()
+                    .completeOnTimeout(true, LOG_SEARCH_WAIT_MS, TimeUnit.MILLISECONDS)
+                    .join()) {
+                return findOwnValue(pointer)
+                        .map(value -> response.setValue(UnsafeByteOperations.unsafeWrap(value)))
+                        .orElseGet(() -> response.setState(State.STATE_UNKNOWN))
+                        .build();
+            }
+            return response.setState(State.STATE_DAMAGED)
+                    .setDamagedValue(UnsafeByteOperations.unsafeWrap(
+                            replica.getDatabase().readUnverifiedSegmentValue(pointer)))
+                    .setIsServing(replica.isLeading())
                     .build();
         }
     }
@@ -145,25 +181,84 @@ public record ValueRepairer(
         }
     }
 
-    /** Asks the peers in turn, until one supplies a value that {@code writer} accepts. */
-    Outcome repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
+    /** Asks the peers in turn, and then the other storage nodes, until one supplies a value that {@code writer} accepts. */
+    Result repairValue(ValuePointer pointer, Consumer<byte[]> writer) {
         List<NodeAddress> peers = new ArrayList<>(
                 startedGroup.get().map(RaftGroup::listLastKnownReplicas).orElse(List.of()));
         boolean knowsAllPeers = peers.remove(self);
+        List<NodeAddress> nodes = Stream.concat(peers.stream(), resources.storageNodes.get().stream())
+                .filter(node -> !node.equals(self))
+                .distinct()
+                .toList();
         List<Answer> answers = new ArrayList<>();
-        for (NodeAddress peer : peers) {
-            answers.add(askPeer(peer, pointer, writer));
-            if (answers.getLast() == Answer.SUPPLIED) {
-                LOG.error(
-                        "Shard {} has repaired the damaged {} from a peer; check the disk",
-                        replica.getShard(),
-                        pointer);
-                resources.corruptions.increment();
-                return Outcome.REPAIRED;
+        List<SegmentValue> damagedCopies = new ArrayList<>();
+        for (NodeAddress node : nodes) {
+            Reply reply = askPeer(node, pointer);
+            if (reply.answer() == Answer.SUPPLIED) {
+                writeValue(pointer, reply.response().getValue().toByteArray(), writer, "a peer");
+                return new Result(Outcome.REPAIRED, false);
+            }
+            answers.add(reply.answer());
+            if (reply.answer() == Answer.DAMAGED) {
+                damagedCopies.add(reply.response());
             }
         }
-        LOG.warn("Shard {} cannot repair {}: the answers of {} are {}", replica.getShard(), pointer, peers, answers);
-        if (!knowsAllPeers || answers.contains(Answer.UNKNOWN)) {
+        Optional<byte[]> merged = mergeCopies(pointer, damagedCopies);
+        if (merged.isPresent()) {
+            writeValue(pointer, merged.get(), writer, "the intact bytes of three copies");
+            return new Result(Outcome.REPAIRED, false);
+        }
+        LOG.warn("Shard {} cannot repair {}: the answers of {} are {}", replica.getShard(), pointer, nodes, answers);
+        Outcome outcome = classifyAnswers(answers.subList(0, peers.size()), knowsAllPeers);
+        boolean mayOtherNodeSupply = answers.subList(peers.size(), answers.size()).stream()
+                .anyMatch(answer -> answer == Answer.SILENT || answer == Answer.UNKNOWN);
+        return new Result(
+                outcome == Outcome.DAMAGED_ON_PEERS && mayOtherNodeSupply ? Outcome.DAMAGED_OR_ABSENT : outcome,
+                damagedCopies.stream().anyMatch(SegmentValue::getIsServing));
+    }
+
+    /** Takes each bit from the majority of this replica's copy and two others. */
+    private Optional<byte[]> mergeCopies(ValuePointer pointer, List<SegmentValue> damagedCopies) {
+        if (damagedCopies.size() < 2 || !isDamagedInCheckpoint(pointer) || !isLive(pointer)) {
+            return Optional.empty();
+        }
+        byte[] merged = replica.getDatabase().readUnverifiedSegmentValue(pointer);
+        byte[] second = damagedCopies.get(0).getDamagedValue().toByteArray();
+        byte[] third = damagedCopies.get(1).getDamagedValue().toByteArray();
+        for (int index = 0; index < merged.length; index++) {
+            merged[index] = (byte) ((merged[index] & (second[index] | third[index])) | (second[index] & third[index]));
+        }
+        return Optional.of(merged).filter(pointer::matchesValue);
+    }
+
+    private void writeValue(ValuePointer pointer, byte[] value, Consumer<byte[]> writer, String source) {
+        writer.accept(value);
+        LOG.error("Shard {} has repaired the damaged {} from {}; check the disk", replica.getShard(), pointer, source);
+        resources.corruptions.increment();
+    }
+
+    /** Overwrites the value in this replica's database. */
+    void writeValue(ValuePointer pointer, byte[] value, String source) {
+        writeValue(pointer, value, intact -> replica.getDatabase().repairSegmentValue(pointer, intact), source);
+    }
+
+    /** Returns the value if this replica's files have it intact, even if no row points to it. */
+    Optional<byte[]> findOwnValue(ValuePointer pointer) {
+        try {
+            return Optional.of(replica.getDatabase().readSegmentValue(pointer));
+        } catch (StorageException _) {
+            return Optional.empty();
+        }
+    }
+
+    boolean repairFromBackup(ValuePointer pointer) {
+        Optional<byte[]> value = resources.backupValues.apply(replica.getShard(), pointer);
+        value.ifPresent(intact -> writeValue(pointer, intact, "the backup"));
+        return value.isPresent();
+    }
+
+    private static Outcome classifyAnswers(List<Answer> answers, boolean knowsAllPeers) {
+        if (!knowsAllPeers || answers.contains(Answer.UNKNOWN) || answers.contains(Answer.NO_REPLICA)) {
             return Outcome.UNKNOWN;
         }
         if (answers.contains(Answer.SILENT)) {
@@ -176,7 +271,28 @@ public record ValueRepairer(
     }
 
     /** Repairs the value if an entry of this replica's log has it, which reaches back beyond the latest checkpoint. */
-    boolean repairFromLog(ValuePointer pointer) throws IOException {
+    CompletableFuture<Boolean> searchLog(ValuePointer pointer) {
+        CompletableFuture<Boolean> search = new CompletableFuture<>();
+        CompletableFuture<Boolean> earlier = logSearches.putIfAbsent(pointer, search);
+        if (earlier != null) {
+            return earlier;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                boolean isRepaired = repairFromLog(pointer);
+                if (isRepaired) {
+                    logSearches.remove(pointer);
+                }
+                search.complete(isRepaired);
+            } catch (IOException | RuntimeException e) {
+                logSearches.remove(pointer);
+                search.completeExceptionally(e);
+            }
+        });
+        return search;
+    }
+
+    private boolean repairFromLog(ValuePointer pointer) throws IOException {
         RaftGroup<?, ?> group = replica.getGroup();
         CommittedData log = group.getCommittedData();
         long lastIndex = group.getStatus().appliedIndex();
@@ -184,18 +300,10 @@ public record ValueRepairer(
             List<WalEntry> entries = log.readEntries(index, lastIndex, LOG_BATCH_BYTES);
             for (WalEntry entry : entries) {
                 byte[] value = entry.command()
-                        ? findValue(
-                                LogRecords.parseRecord(
-                                        Entry.parser(), UnsafeByteOperations.unsafeWrap(entry.payload())),
-                                pointer)
+                        ? findLoggedValue(UnsafeByteOperations.unsafeWrap(entry.payload()), pointer)
                         : null;
                 if (value != null) {
-                    replica.getDatabase().repairSegmentValue(pointer, value);
-                    LOG.error(
-                            "Shard {} has repaired the damaged {} from its log; check the disk",
-                            replica.getShard(),
-                            pointer);
-                    resources.corruptions.increment();
+                    writeValue(pointer, value, "its log");
                     return true;
                 }
             }
@@ -204,7 +312,11 @@ public record ValueRepairer(
         return false;
     }
 
-    /** The leader logs a body's rows as they are stored. */
+    /** Returns the value if the log entry with {@code payload} has it. The leader logs a body's rows as they are stored. */
+    public static byte @Nullable [] findLoggedValue(ByteString payload, ValuePointer pointer) {
+        return findValue(LogRecords.parseRecord(Entry.parser(), payload), pointer);
+    }
+
     private static byte @Nullable [] findValue(Object field, ValuePointer pointer) {
         return switch (field) {
             case ByteString bytes
@@ -221,7 +333,7 @@ public record ValueRepairer(
         };
     }
 
-    private Answer askPeer(NodeAddress peer, ValuePointer pointer, Consumer<byte[]> writer) {
+    private Reply askPeer(NodeAddress peer, ValuePointer pointer) {
         SegmentValue response;
         try {
             response = resources
@@ -229,19 +341,19 @@ public record ValueRepairer(
                     .call(peer, READ_VALUE, LostValues.toReference(replica.getShard(), pointer), TIMEOUT)
                     .join();
         } catch (CompletionException e) {
-            return switch (RpcException.findPeerState(e)) {
+            Answer answer = switch (RpcException.findPeerState(e)) {
                 case STOPPED, SILENT, REJECTING -> Answer.SILENT;
                 case UNKNOWN -> Answer.UNKNOWN;
             };
+            return new Reply(answer, SegmentValue.getDefaultInstance());
         }
-        return switch (response.getState()) {
-            case STATE_INTACT -> {
-                writer.accept(response.getValue().toByteArray());
-                yield Answer.SUPPLIED;
-            }
+        Answer answer = switch (response.getState()) {
+            case STATE_INTACT -> Answer.SUPPLIED;
             case STATE_DAMAGED -> Answer.DAMAGED;
             case STATE_ABSENT -> Answer.ABSENT;
+            case STATE_NO_REPLICA -> Answer.NO_REPLICA;
             case STATE_UNKNOWN, UNRECOGNIZED -> Answer.UNKNOWN;
         };
+        return new Reply(answer, response);
     }
 }

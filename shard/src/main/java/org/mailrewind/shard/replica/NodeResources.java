@@ -4,17 +4,23 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 import org.mailrewind.rpc.RpcServer;
 import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 import org.mailrewind.store.database.StorageEngine;
+import org.mailrewind.store.kv.ValuePointer;
 
 /** The memory, threads and meters that the replicas of a node share. */
 public final class NodeResources implements AutoCloseable {
@@ -48,6 +54,12 @@ public final class NodeResources implements AutoCloseable {
 
     /** By shard, given the undos that it has: whether an undo may need history that it has not pinned. */
     public volatile BiPredicate<Integer, LongPredicate> isExpiryPaused = (_, _) -> false;
+
+    /** The cluster's storage nodes, of which any may store a replica that has moved. */
+    public volatile Supplier<List<NodeAddress>> storageNodes = List::of;
+
+    /** By shard: returns the backup's copy of a value. Blocks, and throws if the store fails. */
+    public volatile BiFunction<Integer, ValuePointer, Optional<byte[]>> backupValues = (_, _) -> Optional.empty();
 
     public final LoginProofs loginProofs = new LoginProofs();
     public final ClockQuorum clockQuorum;
