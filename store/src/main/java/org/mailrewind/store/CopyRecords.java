@@ -2,6 +2,7 @@ package org.mailrewind.store;
 
 import static org.mailrewind.store.kv.Family.STATE;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,7 @@ record CopyRecords(Rows rows, MailboxId mailbox, long stageId) {
                     slice = outline.toBuilder();
                     sizeBytes = 0;
                 }
-                slice.mergeFrom(source.record());
+                appendRecord(slice, source.record());
                 sizeBytes += value.length;
                 lastEmailId = emailId;
             }
@@ -120,6 +121,15 @@ record CopyRecords(Rows rows, MailboxId mailbox, long stageId) {
             record.mergeFrom(slice);
         });
         return record.build();
+    }
+
+    /** Merging a message would copy each list of numbers to an array of the exact size; parsing grows it geometrically. */
+    private static void appendRecord(HistoryRecord.Builder slice, HistoryRecord record) {
+        try {
+            slice.mergeFrom(record.toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A serialized HistoryRecord does not parse", e);
+        }
     }
 
     private static Source decodeSource(byte[] value) {
