@@ -73,7 +73,7 @@ public final class ShardUndo {
                 DirectiveApplier.applyFinish(command.getFinish(), transaction);
                 UndoState state = UndoRows.readState(
                         transaction.getReader(), command.getFinish().getSlot());
-                resources.replayMetrics().logStep(shard.getShard(), state);
+                resources.replayMetrics().logStep(shard, state);
                 sessions.onStateChange(
                         transaction.getReader(), command.getFinish().getSlot());
                 yield List.of();

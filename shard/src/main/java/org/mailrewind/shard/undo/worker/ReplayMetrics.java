@@ -53,7 +53,12 @@ public final class ReplayMetrics {
     }
 
     /** Logs this node's share of a step that has finished, if it had one. */
-    public void logStep(int shard, UndoState state) {
+    public void logStep(ShardContext context, UndoState state) {
+        // A log can be applied without a context, but then no task has run.
+        if (unloggedWork.isEmpty()) {
+            return;
+        }
+        int shard = context.getShard();
         StepWork step = unloggedWork.remove(new Key(shard, state.getSlot()));
         if (step != null && step.stepId() == state.getStepId()) {
             LOG.info(
