@@ -24,7 +24,6 @@ public final class DeliveryOutline {
     private int envelopeStart;
     private int envelopeEnd;
     private long position;
-    private long timeMs;
     private long lastUndo;
     private int sizeBytes;
     private long filterVersion;
@@ -43,7 +42,7 @@ public final class DeliveryOutline {
 
     DeliveryOutline read(SummarizedRecord summarized) {
         RecordSummary summary = summarized.getSummary();
-        read(summarized.getPosition(), 0, summary.lastUndo(), 0, 0);
+        read(summarized.getPosition(), summary.lastUndo(), 0, 0);
         hasBytes = false;
         sizeBytes = summarized.getSizeBytes();
         filterVersion = summary.filterVersion();
@@ -52,10 +51,9 @@ public final class DeliveryOutline {
         return this;
     }
 
-    DeliveryOutline read(long recordPosition, long recordTimeMs, long recordLastUndo, int actionStart, int actionEnd) {
+    DeliveryOutline read(long recordPosition, long recordLastUndo, int actionStart, int actionEnd) {
         hasBytes = true;
         position = recordPosition;
-        timeMs = recordTimeMs;
         lastUndo = recordLastUndo;
         start = actionStart;
         end = actionEnd;
@@ -113,8 +111,7 @@ public final class DeliveryOutline {
     }
 
     public long getTimeMs() {
-        loadBytes();
-        return timeMs;
+        return record.getTimeMs();
     }
 
     /** Returns the last undo that had cut the mailbox over before the delivery, or zero. */

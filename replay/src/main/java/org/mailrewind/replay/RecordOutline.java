@@ -120,10 +120,12 @@ public final class RecordOutline {
         messageCount = summarized.getImageCount();
         operationId = 0;
         hasLayoutEvents = false;
+        record = null;
+        images = null;
         return this;
     }
 
-    /** Returns whether only the summary has been read, which few kinds of verb have. See {@link RecordSummary}. */
+    /** Returns whether the record's bytes have not been read, which requires a {@link RecordSummary}. */
     public boolean isSummarized() {
         return unread != null;
     }
@@ -140,18 +142,41 @@ public final class RecordOutline {
         readDelivery();
     }
 
-    /** Parses the whole record, at most once. */
+    /** Parses the record, at most once. A {@linkplain #isSummarized summarized} one may lack what a {@link FragmentedRecord} lacks. */
     public HistoryRecord parseRecord() {
-        loadBytes();
         if (record == null) {
-            record = FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
+            record = buildRecord();
         }
         return record;
     }
 
+    private HistoryRecord buildRecord() {
+        SummarizedRecord summarized = unread;
+        FragmentedRecord fragments = summarized == null ? null : summarized.findFragments();
+        if (summarized != null && fragments != null) {
+            return fragments.assembleRecord(position, summarized.getSummary());
+        }
+        loadBytes();
+        return FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
+    }
+
+    /** Splits a record that can have a {@link RecordSummary}. Returns null if its messages do not allow that. */
+    public @Nullable FragmentedRecord splitRecord() {
+        loadBytes();
+        return FragmentedRecord.splitRecord(in, recordStart, recordEnd);
+    }
+
+    long getTimeMs() {
+        long knownMs = unread == null ? 0 : unread.findTimeMs();
+        if (knownMs != 0) {
+            return knownMs;
+        }
+        loadBytes();
+        return timeMs;
+    }
+
     /** Returns {@link LiveImages#list} of the record. */
     public List<MessageImages> parseImages() {
-        loadBytes();
         if (images == null) {
             images = LiveImages.list(parseRecord());
         }
@@ -160,9 +185,7 @@ public final class RecordOutline {
 
     /** Reads the action of a record whose action is DELIVER. The result is valid until the next record. */
     public DeliveryOutline readDelivery() {
-        return unread != null
-                ? delivery.read(unread)
-                : delivery.read(position, timeMs, lastUndo, actionStart, actionEnd);
+        return unread != null ? delivery.read(unread) : delivery.read(position, lastUndo, actionStart, actionEnd);
     }
 
     public long getPosition() {
@@ -177,7 +200,11 @@ public final class RecordOutline {
         return lastUndo;
     }
 
-    ByteString getClientAddress() {
+    public ByteString getClientAddress() {
+        ByteString known = unread == null ? null : unread.findClientAddress();
+        if (known != null) {
+            return known;
+        }
         loadBytes();
         return ByteString.copyFrom(in.bytes, clientAddressStart, clientAddressEnd - clientAddressStart);
     }
@@ -197,7 +224,10 @@ public final class RecordOutline {
 
     /** Returns the destination of an Append, Copy, Move or Restore, or the folder that a folder verb or a ConfirmSeen acts on. */
     public String readActionFolder() {
-        loadBytes();
+        if (unread != null) {
+            return Objects.requireNonNullElse(
+                    Verbs.findDestination(parseRecord().getVerb()), "");
+        }
         for (in.offset = actionStart; in.offset < actionEnd; ) {
             if (in.readField(actionEnd) == ACTION_FOLDER_FIELD_NUMBER) {
                 return FOLDER_NAMES.decodeRange(in.bytes, in.valueStart, in.offset);
@@ -258,7 +288,7 @@ public final class RecordOutline {
         return false;
     }
 
-    /** Returns the number of images of a verb other than Deliver and Cutover. */
+    /** Returns the number of images of a verb other than Cutover. A summarized Deliver has none. */
     public int getImageCount() {
         return messageCount;
     }
@@ -285,7 +315,15 @@ public final class RecordOutline {
 
     /** Returns whether the folder of each before and after image satisfies {@code predicate}. */
     public boolean testAllFolders(Predicate<String> predicate) {
-        loadBytes();
+        if (unread != null) {
+            for (MessageImages pair : parseImages()) {
+                if ((pair.hasBefore() && !predicate.test(pair.getBefore().getFolder()))
+                        || (pair.hasAfter() && !predicate.test(pair.getAfter().getFolder()))) {
+                    return false;
+                }
+            }
+            return true;
+        }
         for (int index = 0; index < messageCount; index++) {
             int end = imageBounds[2 * index + 1];
             for (in.offset = imageBounds[2 * index]; in.offset < end; ) {

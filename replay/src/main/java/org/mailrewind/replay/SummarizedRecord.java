@@ -1,5 +1,8 @@
 package org.mailrewind.replay;
 
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
 /** A history record whose bytes are read only on demand. */
 public interface SummarizedRecord {
     RecordSummary getSummary();
@@ -16,6 +19,17 @@ public interface SummarizedRecord {
 
     /** Returns whether the verb is a deletion, and the message was kept before it. */
     boolean deletesKeptMessage(int imageIndex);
+
+    /** Returns a delivery's time, or zero if that would take a read. */
+    long findTimeMs();
+
+    /** Returns null if only the record's bytes have this. */
+    @Nullable
+    FragmentedRecord findFragments();
+
+    /** Returns null if only the record's bytes have this. */
+    @Nullable
+    ByteString findClientAddress();
 
     /** Calls {@link RecordOutline#read} with the record's bytes. */
     void readRecord(RecordOutline outline);

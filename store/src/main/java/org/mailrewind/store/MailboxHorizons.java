@@ -25,6 +25,16 @@ public final class MailboxHorizons {
         return value == null ? shard.getHorizon() : decode(value);
     }
 
+    /** Returns whether a mailbox from {@code first} to {@code last} inclusive has a horizon of its own. */
+    static boolean hasAnyBetween(ShardReader shard, MailboxId first, MailboxId last) {
+        try (Cursor cursor = shard.rows.scan(
+                META,
+                Keys.of(Keys.MAILBOX_HORIZON, first),
+                Encoder.getPrefixEnd(Keys.of(Keys.MAILBOX_HORIZON, last)))) {
+            return cursor.next();
+        }
+    }
+
     /** Returns the horizons that differ from the shard's, in key order. */
     public static Map<MailboxId, Horizon> listAll(ShardReader shard) {
         Map<MailboxId, Horizon> horizons = new LinkedHashMap<>();

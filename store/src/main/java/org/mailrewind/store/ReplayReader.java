@@ -1,5 +1,6 @@
 package org.mailrewind.store;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,6 +14,8 @@ import org.mailrewind.mime.TextQuery;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.replay.SummarizedRecord;
@@ -32,7 +35,7 @@ public final class ReplayReader implements AutoCloseable {
     public interface RecordVisitor {
         void visitRecord(byte[] bytes, int start, int end);
 
-        /** Receives a record whose bytes have not been read. Returns false to get it through {@link #visitRecord} instead. */
+        /** Receives a record whose bytes have not been read. Returns false to get it through {@link #visitRecord} instead, which costs a point read unless it is a delivery. */
         default boolean visitSummary(SummarizedRecord record) {
             return false;
         }
@@ -67,6 +70,21 @@ public final class ReplayReader implements AutoCloseable {
         @Override
         public boolean deletesKeptMessage(int imageIndex) {
             return getEntry().deletesKeptMessage(imageIndex);
+        }
+
+        @Override
+        public long findTimeMs() {
+            return getEntry().getTimeMs();
+        }
+
+        @Override
+        public @Nullable FragmentedRecord findFragments() {
+            return getEntry().findFragments();
+        }
+
+        @Override
+        public @Nullable ByteString findClientAddress() {
+            return getEntry().findClientAddress();
         }
 
         @Override
@@ -126,11 +144,26 @@ public final class ReplayReader implements AutoCloseable {
         }
     }
 
+    /** Like {@link #visitRecords}, but it may omit any record that is no delivery. */
+    public void visitDeliveries(long position, RecordVisitor visitor) {
+        visitRecords(position, new RecordVisitor() {
+            @Override
+            public void visitRecord(byte[] bytes, int start, int end) {
+                visitor.visitRecord(bytes, start, end);
+            }
+
+            @Override
+            public boolean visitSummary(SummarizedRecord record) {
+                return record.getSummary().action() != Verb.ActionCase.DELIVER || visitor.visitSummary(record);
+            }
+        });
+    }
+
     private SegmentEntry getEntry() {
         return Objects.requireNonNull(entry);
     }
 
-    /** Returns the current record's row. If its segment is unreadable, the database still has it. */
+    /** Returns the current record's row. If its segment lacks it or is unreadable, the database still has it. */
     private ByteRange loadRow() {
         if (row == null) {
             row = getEntry().findRow();
@@ -194,6 +227,9 @@ public final class ReplayReader implements AutoCloseable {
 
     /** Returns the UID of the only message that the current record, a delivery, has created. */
     public long getDeliveredUid() {
+        if (entry != null && entry.getDeliveredUid() != 0) {
+            return entry.getDeliveredUid();
+        }
         return HistoryTable.readFirstUid(
                 new Decoder(loadRow().getArray(), loadRow().getStart()));
     }

@@ -143,8 +143,9 @@ public final class SegmentBuilder {
             writer.addRow(position, row);
             return;
         }
+        long uid = record.getImageCount() == 1 ? HistoryTable.readFirstUid(new Decoder(row)) : 0;
         writer.addDelivery(
-                record, row, header, email.messageIdHash(), tester.computeResults(record.readDelivery(), header));
+                record, row, header, email.messageIdHash(), uid, tester.computeResults(record.readDelivery(), header));
     }
 
     private static @Nullable EmailMetadata findEmail(@Nullable StoredMailbox mailbox, long emailId) {

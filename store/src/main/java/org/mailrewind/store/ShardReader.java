@@ -7,6 +7,7 @@ import static org.mailrewind.store.kv.Family.STATE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -362,7 +363,31 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
     }
 
     public @Nullable MailboxHead findHead(MailboxId id) {
-        byte[] value = rows.get(STATE, Keys.of(id, Keys.HEAD));
+        return decodeHead(rows.get(STATE, Keys.of(id, Keys.HEAD)));
+    }
+
+    /**
+     * Like {@link #findMailbox} for each id, and it also reads the horizons. Between other work, a point read finds
+     * neither its code nor the indexes in the CPU's caches, and costs several times as much.
+     */
+    public Map<MailboxId, StoredMailbox> findMailboxes(List<MailboxId> ids) {
+        List<byte @Nullable []> values = rows.getAll(
+                STATE, ids.stream().map(id -> Keys.of(id, Keys.HEAD)).toList());
+        boolean sharesHorizon =
+                ids.size() > 1 && !MailboxHorizons.hasAnyBetween(this, Collections.min(ids), Collections.max(ids));
+        Map<MailboxId, StoredMailbox> mailboxes = HashMap.newHashMap(ids.size());
+        for (int index = 0; index < ids.size(); index++) {
+            MailboxHead head = decodeHead(values.get(index));
+            if (head != null && !head.reclaimed) {
+                StoredMailbox mailbox = new StoredMailbox(this, rows, ids.get(index), head);
+                mailbox.horizon = sharesHorizon ? getHorizon() : null;
+                mailboxes.put(mailbox.id, mailbox);
+            }
+        }
+        return mailboxes;
+    }
+
+    private @Nullable MailboxHead decodeHead(byte @Nullable [] value) {
         if (value == null) {
             return null;
         }

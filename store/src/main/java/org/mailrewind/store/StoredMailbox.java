@@ -26,7 +26,10 @@ public sealed class StoredMailbox permits MailboxWriter {
     public final MessageTable messages;
     public final EmailTable emails;
     public final HistoryTable history;
-    private @Nullable Horizon horizon;
+
+    /** Null until it is read. */
+    @Nullable
+    Horizon horizon;
 
     public StoredMailbox(ShardReader reader, Rows baseRows, MailboxId id, MailboxHead head) {
         this.reader = reader;

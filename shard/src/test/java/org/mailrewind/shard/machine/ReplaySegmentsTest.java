@@ -10,14 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.proto.FlagOperation;
+import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.shard.proto.AdvanceHorizon;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.store.ReplayReader;
@@ -84,7 +92,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-40.replay5");
+        assertThat(listSegmentNames()).containsExactly("0-40.replay6");
         assertThat(readRecordsAndSubjects()).startsWith(expected.toArray(String[]::new));
     }
 
@@ -98,7 +106,42 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(readRecordsAndSubjects()).isEqualTo(expected);
-        assertThat(listSegmentNames()).containsExactly("0-700.replay5");
+        assertThat(listSegmentNames()).containsExactly("0-700.replay6");
+    }
+
+    @Test
+    void fragmentsGiveTheRecordsThatTheRulesRead() throws IOException {
+        shard.deliverMany(3, "INBOX");
+        shard.write(Requests.deliver("two folders"), "INBOX", "Archive");
+        shard.write(Requests.fetch(TestShard.INBOX, UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        shard.write(Requests.copy(Requests.select(TestShard.INBOX, UidSet.ofRange(2, 3)), "Junk"));
+        shard.write(Requests.move(Requests.select(TestShard.JUNK, UidSet.ALL), "Trash"));
+        shard.write(Requests.addFlags(Requests.select(TestShard.TRASH, UidSet.ALL), "\\Deleted", "work"));
+        shard.write(Requests.expunge(Requests.select(TestShard.TRASH, UidSet.ALL)));
+        shard.updateSegments(Long.MAX_VALUE);
+        assertThat(countFragmentedRecords()).isEqualTo(9);
+
+        deliverSegments(3, Duration.ZERO);
+
+        assertThat(listSegmentNames()).containsExactly("0-39.replay6");
+        assertThat(countFragmentedRecords()).isEqualTo(39);
+    }
+
+    @Test
+    void verbsBeyondTheFragmentLimitKeepTheirRowsInAMerge() throws IOException {
+        shard.deliverMany(1, "INBOX");
+        for (int index = 1; index < 400; index++) {
+            shard.write(Requests.storeFlags(
+                    Requests.select(TestShard.INBOX, UidSet.ALL),
+                    FlagOperation.FLAG_OPERATION_REPLACE,
+                    "k".repeat(90) + index));
+            if (index % 100 == 99) {
+                shard.updateSegments(Long.MAX_VALUE);
+            }
+        }
+
+        assertThat(listSegmentNames()).containsExactly("0-400.replay6");
+        assertThat(countFragmentedRecords()).isBetween(100, 300);
     }
 
     @Test
@@ -122,7 +165,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay5", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay6", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -141,7 +184,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay5");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay6");
     }
 
     @Test
@@ -156,14 +199,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay5", "15-25.replay5");
+        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay6", "15-25.replay6");
     }
 
     @Test
     void keepsSegmentsForTheWholeWindow() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("0-10.replay5", "10-20.replay5", "20-30.replay5");
+        assertThat(listSegmentNames()).containsExactly("0-10.replay6", "10-20.replay6", "20-30.replay6");
     }
 
     @Test
@@ -174,7 +217,7 @@ class ReplaySegmentsTest extends ShardFixture {
         for (int index = 0; index < 20; index++) {
             shard.updateSegments(limitBytes);
             shard.updateSegments(Long.MAX_VALUE);
-            assertThat(listSegmentNames()).containsExactly("20-30.replay5");
+            assertThat(listSegmentNames()).containsExactly("20-30.replay6");
         }
         assertThat(countVerbsWithoutSegment()).isEqualTo(20);
 
@@ -192,6 +235,48 @@ class ReplaySegmentsTest extends ShardFixture {
         try (ShardView view = shard.openReplayView()) {
             return view.countVerbsWithoutSegment();
         }
+    }
+
+    /** Compares each record with the history. All must have a summary. */
+    private int countFragmentedRecords() {
+        Iterator<HistoryRecord> history = shard.listHistory().iterator();
+        AtomicInteger fragmentedCount = new AtomicInteger();
+        try (ShardView view = shard.openReplayView();
+                ReplayReader reader = new ReplayReader(view.findMailbox(TestShard.MAILBOX), true)) {
+            reader.visitRecords(0, new ReplayReader.RecordVisitor() {
+                @Override
+                public void visitRecord(byte[] bytes, int start, int end) {
+                    throw new AssertionError("a record has no summary");
+                }
+
+                @Override
+                public boolean visitSummary(SummarizedRecord summarized) {
+                    HistoryRecord expected = history.next();
+                    RecordOutline outline = new RecordOutline().read(summarized);
+                    assertThat(clearUnreadFields(outline.parseRecord())).isEqualTo(clearUnreadFields(expected));
+                    assertThat(outline.getClientAddress()).isEqualTo(expected.getClientAddress());
+                    if (expected.getVerb().hasDeliver()) {
+                        assertThat(outline.readDelivery().getTimeMs()).isEqualTo(expected.getTimeMs());
+                    }
+                    fragmentedCount.addAndGet(outline.isSummarized() ? 1 : 0);
+                    return true;
+                }
+            });
+        }
+        assertThat(history).isExhausted();
+        return fragmentedCount.get();
+    }
+
+    private static HistoryRecord clearUnreadFields(HistoryRecord record) {
+        HistoryRecord.Builder cleared = record.toBuilder().clearTimeMs().clearClientAddress();
+        if (record.getVerb().hasDeliver()) {
+            cleared.getVerbBuilder()
+                    .getDeliverBuilder()
+                    .clearEnvelope()
+                    .clearSizeBytes()
+                    .clearScanRecord();
+        }
+        return cleared.build();
     }
 
     private void deliverSegments(int count, Duration interval) throws IOException {

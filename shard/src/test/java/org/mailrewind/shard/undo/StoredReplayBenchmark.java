@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.zip.CRC32C;
 import org.mailrewind.client.proto.Repair;
-import org.mailrewind.model.Address;
+import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.MailboxPrefetcher;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
@@ -32,7 +33,7 @@ import org.mailrewind.store.segment.ReplaySegments;
  */
 public final class StoredReplayBenchmark {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private static final int BATCH_VERB_COUNT = 16_384;
+    private static final int TASK_SIZE = 128;
 
     private StoredReplayBenchmark() {}
 
@@ -41,12 +42,14 @@ public final class StoredReplayBenchmark {
         try (StorageEngine engine = new StorageEngine(1L << 30, 2);
                 Database database = new Database(engine, Path.of(arguments[0]))) {
             ShardPlan plan;
-            List<StoredAccount> accounts;
+            List<MailboxId> ids;
             ReplaySegments segments;
             var snapshot = database.openBulkSnapshot();
             try (ShardView view = new ShardView(snapshot)) {
                 plan = createPlan(view, Files.readString(Path.of(arguments[1])), !mode.equals("plain"));
-                accounts = view.listAccounts(null, 1_000_000);
+                ids = view.listAccounts(null, 1_000_000).stream()
+                        .map(StoredAccount::id)
+                        .toList();
                 Path directory = snapshot.getDirectory();
                 segments = new ReplaySegments(
                         mode.equals("rows") ? directory.resolve("none") : directory, view.getPosition());
@@ -59,7 +62,7 @@ public final class StoredReplayBenchmark {
                 CRC32C checksum = new CRC32C();
                 long verbCount = mode.equals("build")
                         ? buildSegments(database, segments)
-                        : replayMailboxes(database, segments, plan, accounts, checksum);
+                        : replayMailboxes(database, segments, plan, ids, checksum);
                 System.out.printf(
                         Locale.ROOT,
                         "%d verbs in %.2f s: %d ns of CPU and %d allocated bytes per verb; compiler %d ms; checksum %08x%n",
@@ -100,15 +103,16 @@ public final class StoredReplayBenchmark {
     }
 
     private static long replayMailboxes(
-            Database database, ReplaySegments segments, ShardPlan plan, List<StoredAccount> accounts, CRC32C checksum) {
+            Database database, ReplaySegments segments, ShardPlan plan, List<MailboxId> ids, CRC32C checksum) {
         long verbCount = 0;
-        for (int index = 0; index < accounts.size(); ) {
+        for (int index = 0; index < ids.size(); ) {
             try (ShardView view = new ShardView(database.openBulkSnapshot(), segments)) {
-                for (long end = verbCount + BATCH_VERB_COUNT; verbCount < end && index < accounts.size(); index++) {
-                    StoredAccount account = accounts.get(index);
-                    StoredMailbox mailbox = view.findMailbox(account.id());
+                MailboxPrefetcher prefetcher = new MailboxPrefetcher(view);
+                for (int end = Math.min(ids.size(), index + TASK_SIZE); index < end; index++) {
+                    StoredMailbox mailbox = prefetcher.findFirstMailbox(ids.subList(index, end));
                     if (mailbox != null && mailbox.getVersion() > plan.getStartPosition()) {
-                        MailboxReplayer replayer = new MailboxReplayer(plan, new Address(account.address()), mailbox);
+                        MailboxReplayer replayer = new MailboxReplayer(
+                                plan, prefetcher.getFirstAddress(ids.subList(index, end), _ -> false), mailbox);
                         verbCount += replayer.catchUp(mailbox, () -> false);
                         checksum.update(replayer.computeTotals(mailbox).toByteArray());
                     }

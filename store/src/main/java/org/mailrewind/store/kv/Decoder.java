@@ -4,10 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Reads what {@link Encoder} wrote. */
 public final class Decoder {
+    private static final VarHandle BIG_ENDIAN_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private final byte[] bytes;
     private int offset;
 
@@ -41,7 +47,9 @@ public final class Decoder {
     }
 
     public long readFixed() {
-        return readBigEndian(Long.BYTES);
+        long value = (long) BIG_ENDIAN_LONG.get(bytes, offset);
+        offset += Long.BYTES;
+        return value;
     }
 
     public long readOrdered() {

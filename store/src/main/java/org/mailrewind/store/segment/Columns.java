@@ -12,10 +12,14 @@ final class Columns {
     /** The history rows of the verbs without a summary, which every replay reads. */
     static final int REQUIRED_ROWS = 1;
 
+    /** The rows of the other deliveries, and of the other verbs whose outline has no fragments. */
     static final int SUMMARIZED_ROWS = 2;
 
+    /** Of the verbs whose outline has fragments. */
+    static final int CLIENT_ADDRESSES = 3;
+
     /** This column and all further ones hold header fields, selected by name. */
-    static final int FIRST_FIELDS = 3;
+    static final int FIRST_FIELDS = 4;
 
     /** Fields that are large, or that every notice reads. Each has a column of its own; the others share theirs by hash. */
     private static final List<String> SEPARATE_NAMES = List.of(

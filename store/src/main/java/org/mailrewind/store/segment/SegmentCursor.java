@@ -2,7 +2,10 @@ package org.mailrewind.store.segment;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.replay.FragmentedRecord;
+import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.SegmentIndex.Run;
 
 /** Reads runs from one segment. It keeps each column's last page, which adjacent mailboxes share. One thread uses an instance. */
@@ -50,8 +53,18 @@ final class SegmentCursor {
             isUnreadable = true;
             return false;
         }
-        outline.decode(value.page, value.valueStart, value.valueEnd, segment.startPosition, index);
+        outline.decode(value.page, value.valueStart, segment.startPosition, index);
         return true;
+    }
+
+    /** Returns the fragments of the current verb, whose outline is {@code outline}, or null if it has none. */
+    @Nullable
+    FragmentedRecord findFragments(VerbOutline outline) {
+        ColumnCursor value = Objects.requireNonNull(columns[Columns.OUTLINES]);
+        return outline.fragmentsStart == value.valueEnd
+                ? null
+                : FragmentDictionary.decodeRecord(
+                        new Decoder(value.page, outline.fragmentsStart), outline, Objects.requireNonNull(index));
     }
 
     /** Returns a cursor at the current verb's value, or null if it has none or the segment {@link #isUnreadable}. */

@@ -1,9 +1,11 @@
 package org.mailrewind.store.segment;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
+import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordSummary;
 
 /**
@@ -59,14 +61,36 @@ public final class SegmentEntry {
     }
 
     public long getEmailId(int imageIndex) {
-        return outline.images[imageIndex] >>> 1;
+        return outline.getEmailId(imageIndex);
     }
 
     public boolean deletesKeptMessage(int imageIndex) {
         return (outline.images[imageIndex] & 1) != 0;
     }
 
-    /** Returns the history row, valid until the next verb, or null if it is unreadable. */
+    /** Returns the time of a delivery that has header fields, or else zero. */
+    public long getTimeMs() {
+        return outline.timeMs;
+    }
+
+    /** Returns the UID of the only message of a delivery that has header fields, or else zero. */
+    public long getDeliveredUid() {
+        return outline.deliveredUid;
+    }
+
+    public @Nullable FragmentedRecord findFragments() {
+        return getCursor().findFragments(outline);
+    }
+
+    /** Returns null if only the verb's row has the address, or if it is unreadable. */
+    public @Nullable ByteString findClientAddress() {
+        ColumnCursor value = getCursor().findValue(Columns.CLIENT_ADDRESSES);
+        return value == null
+                ? null
+                : ByteString.copyFrom(value.page, value.valueStart, value.valueEnd - value.valueStart);
+    }
+
+    /** Returns the history row, valid until the next verb, or null if it is unreadable or fragments have replaced it. */
     public @Nullable ByteRange findRow() {
         ColumnCursor value = getCursor().findValue(getRowColumn(outline.shape));
         return value == null ? null : new ByteRange(value.page, value.valueStart, value.valueEnd);

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.replay.RecordFragment;
 
 /**
- * The end of a segment file: a run per mailbox in id order, the pages by column, the shapes, the index's size, and a
+ * The end of a segment file: a run per mailbox in id order, the pages by column, the shapes, the record fragments, the index's size, and a
  * checksum that also covers the file's name. Thread-safe.
  */
 final class SegmentIndex {
@@ -27,37 +29,48 @@ final class SegmentIndex {
     private final int[] firstPageIndexes = new int[Columns.COUNT + 1];
     private final int runsOffset;
     private final int pagesOffset;
-    private final int[] shapeOffsets;
+
+    /** Of the shapes, and then of the fragments. */
+    private final int[] valueOffsets;
 
     /** Decoded on demand. A race decodes an immutable shape twice. */
     private final @Nullable VerbShape[] shapes;
+
+    private final @Nullable RecordFragment[] fragments;
 
     private SegmentIndex(ByteBuffer bytes) {
         this.bytes = bytes;
         runCount = bytes.getInt();
         shapes = new VerbShape[bytes.getInt()];
+        fragments = new RecordFragment[bytes.getInt()];
         for (int column = 0; column < Columns.COUNT; column++) {
             firstPageIndexes[column + 1] = firstPageIndexes[column] + bytes.getInt();
         }
         runsOffset = bytes.position();
         pagesOffset = runsOffset + runCount * RUN_BYTES;
-        shapeOffsets = new int[shapes.length];
+        valueOffsets = new int[shapes.length + fragments.length];
         int offset = pagesOffset + firstPageIndexes[Columns.COUNT] * PAGE_BYTES;
-        for (int index = 0; index < shapes.length; index++) {
-            shapeOffsets[index] = offset;
+        for (int index = 0; index < valueOffsets.length; index++) {
+            valueOffsets[index] = offset;
             offset += Integer.BYTES + bytes.getInt(offset);
         }
     }
 
-    static byte[] encode(String fileName, List<Run> runs, List<List<Page>> pagesByColumn, List<byte[]> shapes) {
-        ByteBuffer out = ByteBuffer.allocate((2 + Columns.COUNT) * Integer.BYTES
+    static byte[] encode(
+            String fileName,
+            List<Run> runs,
+            List<List<Page>> pagesByColumn,
+            List<byte[]> shapes,
+            List<byte[]> fragments) {
+        List<byte[]> values = Stream.concat(shapes.stream(), fragments.stream()).toList();
+        ByteBuffer out = ByteBuffer.allocate((3 + Columns.COUNT) * Integer.BYTES
                 + runs.size() * RUN_BYTES
                 + pagesByColumn.stream().mapToInt(List::size).sum() * PAGE_BYTES
-                + shapes.stream()
-                        .mapToInt(shape -> Integer.BYTES + shape.length)
+                + values.stream()
+                        .mapToInt(value -> Integer.BYTES + value.length)
                         .sum()
                 + FOOTER_BYTES);
-        out.putInt(runs.size()).putInt(shapes.size());
+        out.putInt(runs.size()).putInt(shapes.size()).putInt(fragments.size());
         pagesByColumn.forEach(pages -> out.putInt(pages.size()));
         runs.forEach(
                 run -> out.putLong(run.mailboxId()).putLong(run.lastPosition()).putInt(run.firstOrdinal()));
@@ -66,7 +79,7 @@ final class SegmentIndex {
                 .forEach(page -> out.putInt(page.firstOrdinal())
                         .putInt(page.fileOffset())
                         .putInt(page.sizeBytes()));
-        shapes.forEach(shape -> out.putInt(shape.length).put(shape));
+        values.forEach(value -> out.putInt(value.length).put(value));
         out.putInt(out.capacity());
         return out.putInt(computeChecksum(fileName, out.array())).array();
     }
@@ -154,11 +167,24 @@ final class SegmentIndex {
     }
 
     private VerbShape decodeShape(int shapeIndex) {
-        byte[] encoded = new byte[bytes.getInt(shapeOffsets[shapeIndex])];
-        bytes.get(shapeOffsets[shapeIndex] + Integer.BYTES, encoded);
-        VerbShape shape = VerbShape.decode(encoded);
+        VerbShape shape = VerbShape.decode(readValue(shapeIndex));
         shapes[shapeIndex] = shape;
         return shape;
+    }
+
+    RecordFragment getFragment(int fragmentIndex) {
+        RecordFragment fragment = fragments[fragmentIndex];
+        if (fragment == null) {
+            fragment = new RecordFragment(readValue(shapes.length + fragmentIndex));
+            fragments[fragmentIndex] = fragment;
+        }
+        return fragment;
+    }
+
+    private byte[] readValue(int valueIndex) {
+        byte[] value = new byte[bytes.getInt(valueOffsets[valueIndex])];
+        bytes.get(valueOffsets[valueIndex] + Integer.BYTES, value);
+        return value;
     }
 
     private int getPageCount(int column) {

@@ -22,6 +22,7 @@ import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
 import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.store.kv.Encoder;
@@ -64,6 +65,7 @@ public final class SegmentWriter implements AutoCloseable {
     private final ColumnWriter[] columns = new ColumnWriter[Columns.COUNT];
     private final Object2IntMap<VerbShape> indexesByShape = new Object2IntOpenHashMap<>();
     private final List<byte[]> shapes = new ArrayList<>();
+    private final FragmentDictionary dictionary = new FragmentDictionary();
     private int shapeBytes;
     private int fileBytes;
     private int syncedBytes;
@@ -96,7 +98,7 @@ public final class SegmentWriter implements AutoCloseable {
     /** Adds a verb that every replay reads in full. */
     public void addRow(long position, byte[] row) {
         outline.reset(position);
-        addOutlineAndRow(outline, ByteRange.of(row));
+        addRecord(null, row);
     }
 
     /**
@@ -123,16 +125,23 @@ public final class SegmentWriter implements AutoCloseable {
         if (appended != null) {
             outline.setEmail(appended.sizeBytes(), appended.headerSizeBytes(), appended.messageIdHash());
         }
-        addOutlineAndRow(outline, ByteRange.of(row));
+        addRecord(record, row);
     }
 
-    /** Adds the delivery of a new email, whose {@code header} is complete. */
+    /** Adds the delivery of a new email, whose {@code header} is complete. {@code uid} is that of its only message, or zero. */
     public void addDelivery(
-            RecordOutline record, byte[] row, byte[] header, long messageIdHash, @Nullable TestResults results) {
+            RecordOutline record,
+            byte[] row,
+            byte[] header,
+            long messageIdHash,
+            long uid,
+            @Nullable TestResults results) {
         outline.reset(record.getPosition());
         outline.shape = new VerbShape(RecordSummary.summarizeRecord(record), results);
         outline.setEmail(record.readDelivery().getSizeBytes(), header.length, messageIdHash);
         outline.hasFields = true;
+        outline.timeMs = record.readDelivery().getTimeMs();
+        outline.deliveredUid = uid;
         for (HeaderCursor field = HeaderBlock.of(header).openCursor(); field.advance(); ) {
             int start = field.getStartOffset();
             int column = Columns.findFieldColumn(header, start, field.getNameLength());
@@ -143,26 +152,29 @@ public final class SegmentWriter implements AutoCloseable {
         for (int column = Columns.FIRST_FIELDS; column < Columns.COUNT; column++) {
             flushValue(column);
         }
-        addOutlineAndRow(outline, ByteRange.of(row));
+        addRecord(record, row);
     }
 
-    /** Copies a verb from another segment. Returns false, and adds nothing, if a part of it is unreadable. */
+    /** Copies a verb from another segment. Returns false, and adds nothing, if a part of it is unreadable, or its row is needed and absent. */
     public boolean tryAddEntry(SegmentEntry entry) {
-        ByteRange row = entry.findRow();
+        int shapeIndex = findShapeIndex(entry.outline.shape);
+        boolean hasFragments = encodeOutline(entry.outline, shapeIndex, entry.findFragments());
+        boolean needsRow = !hasFragments || entry.outline.hasFields;
+        ByteRange row = needsRow ? entry.findRow() : null;
         int endColumn = entry.getHeaderSizeBytes() == 0 ? Columns.FIRST_FIELDS : Columns.COUNT;
-        for (int column = Columns.FIRST_FIELDS; column < endColumn; column++) {
+        for (int column = Columns.CLIENT_ADDRESSES; column < endColumn; column++) {
             copiedFields[column] = entry.getCursor().findValue(column);
         }
-        if (row == null || entry.getCursor().isUnreadable()) {
+        if ((needsRow && row == null) || entry.getCursor().isUnreadable()) {
             return false;
         }
-        for (int column = Columns.FIRST_FIELDS; column < endColumn; column++) {
+        for (int column = Columns.CLIENT_ADDRESSES; column < endColumn; column++) {
             ColumnCursor value = copiedFields[column];
             if (value != null) {
                 columns[column].addValue(ordinal, value.page, value.valueStart, value.valueEnd);
             }
         }
-        addOutlineAndRow(entry.outline, row);
+        finishVerb(entry.outline, shapeIndex, row);
         return true;
     }
 
@@ -178,20 +190,48 @@ public final class SegmentWriter implements AutoCloseable {
         String fileName = ReplaySegment.formatFileName(startPosition, endPosition);
         List<List<Page>> pages =
                 Arrays.stream(columns).map(ColumnWriter::finishColumn).toList();
-        appendBytes(ByteBuffer.wrap(SegmentIndex.encode(fileName, runs, pages, shapes)));
+        appendBytes(ByteBuffer.wrap(SegmentIndex.encode(fileName, runs, pages, shapes, dictionary.listFragments())));
         Path path = Files.move(temporaryPath, temporaryPath.resolveSibling(fileName), StandardCopyOption.ATOMIC_MOVE);
         return new ReplaySegment(path, startPosition, endPosition);
     }
 
-    private void addOutlineAndRow(VerbOutline verb, ByteRange row) {
-        int shapeIndex = indexesByShape.getOrDefault(verb.shape, -1);
-        if (shapeIndex < 0) {
-            shapeIndex = shapeBytes < MAX_SHAPE_BYTES ? addShape(verb.shape) : 0;
+    /** Adds {@link #outline}. A delivery keeps its row beside its fragments, for its envelope. */
+    private void addRecord(@Nullable RecordOutline record, byte[] row) {
+        int shapeIndex = findShapeIndex(outline.shape);
+        boolean hasFragments = encodeOutline(
+                outline, shapeIndex, record == null || outline.shape.summary() == null ? null : record.splitRecord());
+        if (record != null && hasFragments) {
+            byte[] address = record.getClientAddress().toByteArray();
+            columns[Columns.CLIENT_ADDRESSES].addValue(ordinal, address, 0, address.length);
         }
-        verb.encode(shapeIndex, startPosition, values[Columns.OUTLINES]);
+        finishVerb(outline, shapeIndex, hasFragments && !outline.hasFields ? null : ByteRange.of(row));
+    }
+
+    private int findShapeIndex(VerbShape shape) {
+        int shapeIndex = indexesByShape.getOrDefault(shape, -1);
+        if (shapeIndex < 0) {
+            shapeIndex = shapeBytes < MAX_SHAPE_BYTES ? addShape(shape) : 0;
+        }
+        return shapeIndex;
+    }
+
+    /** Sets the verb's value in {@link Columns#OUTLINES}, and returns whether that includes {@code fragments}. */
+    private boolean encodeOutline(VerbOutline verb, int shapeIndex, @Nullable FragmentedRecord fragments) {
+        Encoder out = values[Columns.OUTLINES];
+        out.clear();
+        verb.encode(shapeIndex, startPosition, out);
+        if (fragments == null || shapeIndex == 0) {
+            return false;
+        }
+        return dictionary.tryEncodeRecord(fragments, verb, out) || encodeOutline(verb, shapeIndex, null);
+    }
+
+    private void finishVerb(VerbOutline verb, int shapeIndex, @Nullable ByteRange row) {
         flushValue(Columns.OUTLINES);
-        columns[SegmentEntry.getRowColumn(shapeIndex == 0 ? VerbShape.NONE : verb.shape)].addValue(
-                ordinal, row.getArray(), row.getStart(), row.getEnd());
+        if (row != null) {
+            columns[SegmentEntry.getRowColumn(shapeIndex == 0 ? VerbShape.NONE : verb.shape)].addValue(
+                    ordinal, row.getArray(), row.getStart(), row.getEnd());
+        }
         lastPosition = verb.position;
         ordinal++;
     }

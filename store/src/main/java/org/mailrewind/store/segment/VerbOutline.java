@@ -1,11 +1,15 @@
 package org.mailrewind.store.segment;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /** One verb's value in {@link Columns#OUTLINES}. One thread reuses an instance for verb after verb. */
 final class VerbOutline {
+    private static final int HAS_EMAIL = 1;
+    private static final int HAS_FIELDS = 2;
+
     long position;
     VerbShape shape = VerbShape.NONE;
 
@@ -16,6 +20,13 @@ final class VerbOutline {
 
     /** Whether the columns have that email's header fields. */
     boolean hasFields;
+
+    // Of a delivery with those fields, or zero.
+    long timeMs;
+    long deliveredUid;
+
+    /** The offset in the page at which {@link #decode} has stopped. */
+    int fragmentsStart;
 
     /** For each image of a summarized verb: its email id, shifted left by a bit that is set if a kept message is deleted. */
     long[] images = new long[4];
@@ -32,6 +43,8 @@ final class VerbOutline {
         sizeBytes = 0;
         messageIdHash = 0;
         hasFields = false;
+        timeMs = 0;
+        deliveredUid = 0;
         imageCount = 0;
     }
 
@@ -42,16 +55,29 @@ final class VerbOutline {
     }
 
     void addImage(long emailId, boolean deletesKeptMessage, long hash) {
-        images = LongArrays.grow(images, imageCount + 1);
-        imageHashes = LongArrays.grow(imageHashes, imageCount + 1);
+        if (imageCount == images.length) {
+            images = LongArrays.grow(images, imageCount + 1);
+            imageHashes = Arrays.copyOf(imageHashes, images.length);
+        }
         imageHashes[imageCount] = hash;
         images[imageCount++] = emailId << 1 | (deletesKeptMessage ? 1 : 0);
     }
 
+    /** Returns the email of an image. A delivery's images all have its own. */
+    long getEmailId(int imageIndex) {
+        return imageCount == 0 ? position : images[imageIndex] >>> 1;
+    }
+
+    /** The verb's fragments may follow. */
     void encode(int shapeIndex, long startPosition, Encoder out) {
-        out.putVarint(shapeIndex).putVarint(position - startPosition).putVarint(sizeBytes);
+        out.putVarint(shapeIndex)
+                .putVarint(position - startPosition)
+                .putVarint((long) imageCount << 2 | (hasFields ? HAS_FIELDS : 0) | (sizeBytes != 0 ? HAS_EMAIL : 0));
         if (sizeBytes != 0) {
-            out.putVarint(headerSizeBytes).putBoolean(hasFields).putFixed(messageIdHash);
+            out.putVarint(sizeBytes).putVarint(headerSizeBytes).putFixed(messageIdHash);
+        }
+        if (hasFields) {
+            out.putFixed(timeMs).putVarint(deliveredUid);
         }
         for (int index = 0; index < imageCount; index++) {
             out.putSigned((position << 1) - images[index]);
@@ -61,22 +87,25 @@ final class VerbOutline {
         }
     }
 
-    /** Reads the value from {@code start} to {@code end} exclusive. */
-    void decode(byte[] page, int start, int end, long startPosition, SegmentIndex index) {
+    /** Reads the value at {@code start}, up to its fragments. */
+    void decode(byte[] page, int start, long startPosition, SegmentIndex index) {
         Decoder in = new Decoder(page, start);
-        VerbShape decodedShape = index.getShape(in.readInt());
-        reset(startPosition + in.readVarint());
-        shape = decodedShape;
-        sizeBytes = in.readInt();
-        if (sizeBytes != 0) {
-            headerSizeBytes = in.readInt();
-            hasFields = in.readBoolean();
-            messageIdHash = in.readFixed();
-        }
-        while (in.getOffset() < end) {
+        shape = index.getShape(in.readInt());
+        position = startPosition + in.readVarint();
+        int contents = in.readInt();
+        boolean hasEmail = (contents & HAS_EMAIL) != 0;
+        sizeBytes = hasEmail ? in.readInt() : 0;
+        headerSizeBytes = hasEmail ? in.readInt() : 0;
+        messageIdHash = hasEmail ? in.readFixed() : 0;
+        hasFields = (contents & HAS_FIELDS) != 0;
+        timeMs = hasFields ? in.readFixed() : 0;
+        deliveredUid = hasFields ? in.readVarint() : 0;
+        imageCount = 0;
+        while (imageCount < contents >>> 2) {
             long image = (position << 1) - in.readSigned();
             boolean deletesKeptMessage = (image & 1) != 0;
             addImage(image >>> 1, deletesKeptMessage, deletesKeptMessage ? in.readFixed() : 0);
         }
+        fragmentsStart = in.getOffset();
     }
 }

@@ -144,7 +144,7 @@ final class Selection {
         Set<EmailId> earlierEmailIds = new HashSet<>();
         RecordOutline outline = new RecordOutline();
         try (ReplayReader reader = new ReplayReader(mailbox, true)) {
-            reader.visitRecords(range.after(), (bytes, start, end) -> {
+            reader.visitDeliveries(range.after(), (bytes, start, end) -> {
                 if (isStopped.getAsBoolean()) {
                     throw new CancellationException("the rescan has stopped");
                 }

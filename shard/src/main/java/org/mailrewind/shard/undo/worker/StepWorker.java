@@ -27,7 +27,6 @@ import org.mailrewind.shard.undo.state.DormantMailboxes;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.store.ShardView;
-import org.mailrewind.store.StoredAccount;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.cutover.PartBuilder;
 import org.slf4j.Logger;
@@ -56,8 +55,6 @@ public final class StepWorker {
 
     /** A mailbox that passed the replay must also commit after its user has added to it, so a replay gets half of this. */
     private static final int COMMIT_MEMORY_FACTOR = 3;
-
-    private static final int ACCOUNT_BATCH_SIZE = 128;
 
     private static final MailboxResult FINISHED = new MailboxResult.Finished(false);
     private static final MailboxResult DEFERRED = new MailboxResult.Deferred();
@@ -135,6 +132,7 @@ public final class StepWorker {
 
     private final class Task {
         private final ShardView view;
+        private final MailboxPrefetcher prefetcher;
         private final PacedTask pace;
         private final Mode mode;
         private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
@@ -146,13 +144,12 @@ public final class StepWorker {
         /** Starts with the present mailbox. */
         private List<MailboxId> remainingIds = List.of();
 
-        private Map<MailboxId, StoredAccount> accounts = Map.of();
-
         /** The present mailbox's work, while this task owns it. */
         private @Nullable MailboxWork ownedWork;
 
         Task(ShardView view, PacedTask pace, Mode mode) {
             this.view = view;
+            prefetcher = new MailboxPrefetcher(view);
             this.pace = pace;
             this.mode = mode;
         }
@@ -187,7 +184,7 @@ public final class StepWorker {
             }
             ownedWork = cache.take(id);
             try {
-                StoredMailbox mailbox = view.findMailbox(id);
+                StoredMailbox mailbox = prefetcher.findFirstMailbox(remainingIds);
                 // A skip comes too late for a cutover that is published, but whose overlay is not folded yet.
                 if (mailbox == null || (isSkipped(id) && !mailbox.hasAppliedUndo(plan.getUndo()))) {
                     return FINISHED;
@@ -290,12 +287,7 @@ public final class StepWorker {
                 }
                 ownedWork.close();
             }
-            if (!accounts.containsKey(mailbox.getId())) {
-                int count = remainingIds.size() > 1 && cache.contains(remainingIds.get(1)) ? 1 : ACCOUNT_BATCH_SIZE;
-                accounts = view.findAccounts(remainingIds.subList(0, Math.min(count, remainingIds.size())));
-            }
-            Address address = new Address(
-                    Objects.requireNonNull(accounts.get(mailbox.getId())).address());
+            Address address = prefetcher.getFirstAddress(remainingIds, cache::contains);
             ownedWork = new MailboxWork(
                     new MailboxReplayer(selectPlan(mailbox), address, mailbox),
                     resources.memory().openLease());
