@@ -10,8 +10,8 @@ import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;
 
 /**
- * What the rules read of a record that has a {@link RecordSummary}, as ids and shared fragments. That is everything but the
- * time, the client's address, and a delivery's envelope, size and scan record.
+ * What the rules read of a record without an operation and layout events, as ids and shared fragments. That is everything but the
+ * time, the client's address, and a delivery's envelope, size, scan record and run of the user's script.
  *
  * @param action the verb without its named messages, or the {@link Deliver}
  * @param operands one for each image, in order
@@ -95,6 +95,7 @@ public record FragmentedRecord(RecordFragment action, List<Operand> operands) {
             int fieldNumber = in.readField(end);
             if (fieldNumber != Deliver.ENVELOPE_FIELD_NUMBER
                     && fieldNumber != Deliver.SIZE_BYTES_FIELD_NUMBER
+                    && fieldNumber != Deliver.USER_FILTER_FIELD_NUMBER
                     && fieldNumber != Deliver.SCAN_RECORD_FIELD_NUMBER) {
                 System.arraycopy(in.bytes, tagStart, fields, sizeBytes, in.offset - tagStart);
                 sizeBytes += in.offset - tagStart;
@@ -103,12 +104,18 @@ public record FragmentedRecord(RecordFragment action, List<Operand> operands) {
         return new RecordFragment(Arrays.copyOf(fields, sizeBytes));
     }
 
-    HistoryRecord assembleRecord(long position, RecordSummary summary) {
+    public int countNamedMessages() {
+        int count = 0;
+        for (int index = 0; index < operands.size(); index++) {
+            count += operands.get(index).namedMessage() == null ? 0 : 1;
+        }
+        return count;
+    }
+
+    public HistoryRecord assembleRecord(long position, long lastUndo, boolean isDelivery) {
         HistoryRecord.Builder record =
-                HistoryRecord.newBuilder().setPosition(position).setLastUndo(summary.lastUndo());
-        Verb.Builder verb = summary.action() == Verb.ActionCase.DELIVER
-                ? action.parseDelivery().toBuilder()
-                : action.parseAction().toBuilder();
+                HistoryRecord.newBuilder().setPosition(position).setLastUndo(lastUndo);
+        Verb.Builder verb = isDelivery ? action.parseDelivery().toBuilder() : action.parseAction().toBuilder();
         for (int index = 0; index < operands.size(); index++) {
             Operand operand = operands.get(index);
             if (operand.namedMessage() != null) {

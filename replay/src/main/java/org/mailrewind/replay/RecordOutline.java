@@ -151,17 +151,20 @@ public final class RecordOutline {
     }
 
     private HistoryRecord buildRecord() {
-        SummarizedRecord summarized = unread;
-        FragmentedRecord fragments = summarized == null ? null : summarized.findFragments();
-        if (summarized != null && fragments != null) {
-            return fragments.assembleRecord(position, summarized.getSummary());
+        FragmentedRecord fragments = unread == null ? null : unread.findFragments();
+        if (fragments != null) {
+            return fragments.assembleRecord(position, lastUndo, action == Verb.ActionCase.DELIVER);
         }
         loadBytes();
         return FieldScanner.parseMessage(HistoryRecord.parser(), in.bytes, recordStart, recordEnd);
     }
 
-    /** Splits a record that can have a {@link RecordSummary}. Returns null if its messages do not allow that. */
-    public @Nullable FragmentedRecord splitRecord() {
+    /** Returns null if the record has an operation, layout events, or a named message without an image. */
+    public @Nullable FragmentedRecord findFragments() {
+        FragmentedRecord stored = unread == null ? null : unread.findFragments();
+        if (stored != null || operationId != 0 || hasLayoutEvents) {
+            return stored;
+        }
         loadBytes();
         return FragmentedRecord.splitRecord(in, recordStart, recordEnd);
     }

@@ -61,8 +61,8 @@ final class ReplayBenchmark {
         long parsedNanos = getCpuNanos();
         List<MailboxDiff> diffs = new ArrayList<>();
         for (Input input : inputs) {
-            MailboxReplay replay =
-                    new MailboxReplay(input.plan(), (_, _, _) -> INBOX, (_, _, _) -> INBOX, input.mailbox(), List.of());
+            MailboxReplay replay = new MailboxReplay(
+                    input.plan(), (_, _, _) -> INBOX, (_, _, _) -> INBOX, input.mailbox(), List.of(), null);
             replay.catchUp(input.mailbox());
             diffs.add(replay.computeDiff(input.mailbox()));
         }

@@ -38,6 +38,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.model.rules.LiveVerbs;
 import org.mailrewind.replay.ReplaySource.ContentKey;
+import org.mailrewind.replay.family.FamilyTrie;
 import org.mailrewind.replay.mailbox.MailboxReplay;
 
 /** A live mailbox with its history and committed undos: the part of a shard that replay depends on. */
@@ -56,6 +57,8 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     long position;
     long visitedMessageCount;
     long historyScanCount;
+
+    private final FamilyTrie trie = new FamilyTrie();
 
     /** The emails that have the bytes of an earlier one. */
     private final Map<EmailId, EmailId> originalsByEmail = new HashMap<>();
@@ -219,7 +222,8 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     }
 
     private MailboxReplay replay(ReplayPlan plan) {
-        MailboxReplay replay = new MailboxReplay(plan, this, this, this, listLayoutIndex(plan.getStartPosition()));
+        MailboxReplay replay =
+                new MailboxReplay(plan, this, this, this, listLayoutIndex(plan.getStartPosition()), trie);
         catchUp(replay);
         return replay;
     }

@@ -52,11 +52,11 @@ public final class Families {
     /** Whether every live message is in a family, as the diff needs when the mailbox is deleted on one timeline only. */
     private boolean followsEveryEmail;
 
-    public Families(ReplayPlan plan, Planner planner, RepairFilter filter) {
+    public Families(ReplayPlan plan, Planner planner, RepairFilter filter, @Nullable FamilyTrie trie) {
         this.plan = plan;
         this.planner = planner;
         this.filter = filter;
-        this.context = new ReplayContext(plan, planner);
+        this.context = new ReplayContext(plan, planner, trie);
         this.table = new FamilyTable(context);
         this.folderUsers = new FolderUsers(context, true);
         this.coveredFolderUsers = new FolderUsers(context, false);
@@ -68,7 +68,7 @@ public final class Families {
             DeliveryOutline delivery = outline.readDelivery();
             PlannedDelivery planned = planner.planDelivery(outline, delivery);
             if (planned != null) {
-                followDelivery(delivery, planned);
+                followDelivery(outline, delivery, planned);
             }
             if (planner.getSpans().precedesCutover(outline.getPosition()) && delivery.getFolderCount() == 0) {
                 context.links.addDiscardedEmail(delivery.getEmailId().value());
@@ -117,6 +117,17 @@ public final class Families {
     }
 
     public void visitResults(Consumer<FamilyResult> visitor) {
+        table.expandFamilies();
+        visitExpandedResults(visitor);
+    }
+
+    /** These have only results for a mailbox that exists on both timelines. */
+    public MemoizedFamilies getMemoized() {
+        return table.memoized;
+    }
+
+    /** Like {@link #visitResults}, without the families of {@link #getMemoized}. */
+    public void visitExpandedResults(Consumer<FamilyResult> visitor) {
         table.listFamilies().forEach(family -> visitor.accept(family.computeResult(context)));
     }
 
@@ -127,6 +138,9 @@ public final class Families {
     }
 
     public @Nullable DeliveredMessage findDeliveredMessage(MessageId id) {
+        if (table.memoized.hasEmail(id.getPosition())) {
+            return id.getOrdinal() == 0 ? table.memoized.findDeliveredMessage(id.getPosition()) : null;
+        }
         FamilyReplay family = table.findFamily(id.getPosition());
         return family != null && id.getOrdinal() == 0 && family.firstEmailId == id.getPosition()
                 ? family.delivered
@@ -160,13 +174,17 @@ public final class Families {
                 + (long) REQUEST_SIZE_BYTES * requests.size();
     }
 
-    private void followDelivery(DeliveryOutline delivery, PlannedDelivery planned) {
+    private void followDelivery(RecordOutline outline, DeliveryOutline delivery, PlannedDelivery planned) {
         long emailId = delivery.getEmailId().value();
         if (!delivery.isRepeat()) {
-            FamilyReplay family = addFamily(emailId, emailId, new Family());
-            family.isAffected = planned.isAffected();
-            family.delivered = delivery.getFolderCount() == 1 ? filter.describeMessage(delivery) : null;
-        } else if (planned.isAffected() || table.findFamily(emailId) == null) {
+            DeliveredMessage delivered = delivery.getFolderCount() == 1 ? filter.describeMessage(delivery) : null;
+            if (!canMemoize() || !table.memoized.tryAddFamily(outline, planned, delivered)) {
+                table.addEmail(emailId, FamilyReplay.startAtDelivery(emailId, planned, delivered, context));
+            }
+            return;
+        }
+        // The lookup expands the family, whose first delivery must precede this one in changedVerdicts.
+        if (table.findFamily(emailId) == null || planned.isAffected()) {
             planner.getDifferences().addEmail(emailId, delivery.getPosition());
         }
         if (planned.change() != null) {
@@ -174,7 +192,19 @@ public final class Families {
         }
     }
 
+    private boolean canMemoize() {
+        return !followsEveryEmail
+                && table.touchedMessages == null
+                && !planner.getLiveLayout().isDeleted()
+                && !planner.getNewPlan().isDeleted();
+    }
+
     private void observeVerb(RecordOutline outline, ReplaySource source) {
+        if (outline.getAction() == Verb.ActionCase.CUTOVER
+                || planner.getLiveLayout().isDeleted()
+                || planner.getNewPlan().isDeleted()) {
+            table.expandFamilies();
+        }
         context.links.observeRecord(outline);
         if (plan.getOpenRepair().cancelsVerb(outline)) {
             context.reasons.recordCancellation(outline.getPosition());
@@ -232,9 +262,13 @@ public final class Families {
         LongList emailIds = new LongArrayList(startsByEmail.keySet());
         if (context.links.takeNewCandidates()) {
             for (FamilyReplay family : table.listFamilies()) {
-                if (family.delivered == null
-                        || context.links.mayHaveRelatives(family.firstEmailId, family.delivered, source)) {
+                if (mayHaveRelatives(family.firstEmailId, family.delivered, source)) {
                     emailIds.add(family.firstEmailId);
+                }
+            }
+            for (long emailId : table.memoized.listEmailIds()) {
+                if (mayHaveRelatives(emailId, table.memoized.findDeliveredMessage(emailId), source)) {
+                    emailIds.add(emailId);
                 }
             }
         }
@@ -259,8 +293,17 @@ public final class Families {
         replayRequests(source);
     }
 
+    private boolean mayHaveRelatives(long emailId, @Nullable DeliveredMessage delivered, ReplaySource source) {
+        return delivered == null || context.links.mayHaveRelatives(emailId, delivered, source);
+    }
+
     /** Requests a replay of the family with {@code emailIds}, unless the present one has all of them and starts early enough. */
     private void requestReplay(LongList emailIds, Long2LongMap startsByEmail) {
+        if (emailIds.size() == 1
+                && table.memoized.hasEmail(emailIds.getLong(0))
+                && !startsByEmail.containsKey(emailIds.getLong(0))) {
+            return;
+        }
         long firstEmailId = Long.MAX_VALUE;
         long start = Long.MAX_VALUE;
         boolean isAffected = false;

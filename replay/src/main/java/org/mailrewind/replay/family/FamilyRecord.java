@@ -2,17 +2,17 @@ package org.mailrewind.replay.family;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ConfirmSeen;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.rules.Family;
 import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.model.rules.FamilyVerb.Operand;
-import org.mailrewind.replay.RecordOutline;
-import org.mailrewind.replay.plan.Planner;
 
 /** One family's part of a history record. */
 final class FamilyRecord {
@@ -24,6 +24,9 @@ final class FamilyRecord {
 
     boolean createsEmail;
 
+    /** Where the new plan files the email of a Deliver. */
+    List<Placement> placements = List.of();
+
     /** Whether the verb deletes a message of another family with the same Message-ID, which was kept live. */
     boolean deletesEdition;
 
@@ -32,15 +35,15 @@ final class FamilyRecord {
     }
 
     /** Returns the verb for the rules, given the live family before it. */
-    FamilyVerb createVerb(RecordOutline outline, Family live, Planner planner) {
-        Verb verb = outline.parseRecord().getVerb();
+    FamilyVerb createVerb(HistoryRecord record, Family live) {
+        Verb verb = record.getVerb();
         return new FamilyVerb(
-                outline.getPosition(),
+                record.getPosition(),
                 verb,
                 listOperands(verb, live),
                 createsEmail,
-                verb.hasDeliver() ? planner.findPlacements(outline.readDelivery()) : List.of(),
-                verb.hasRestore() ? listRestoredOrdinals(outline.getPosition()) : List.of());
+                placements,
+                verb.hasRestore() ? listRestoredOrdinals(record.getPosition()) : List.of());
     }
 
     private List<Integer> listRestoredOrdinals(long position) {

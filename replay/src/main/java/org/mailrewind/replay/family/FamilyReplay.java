@@ -19,7 +19,7 @@ import org.mailrewind.model.rules.Family;
 import org.mailrewind.model.rules.FamilyTimeline;
 import org.mailrewind.model.rules.FamilyVerb;
 import org.mailrewind.model.rules.RuleContext;
-import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.replay.plan.Planner.PlannedDelivery;
 import org.mailrewind.replay.plan.Spans;
 
 /** One family on the live and on the repaired timeline. It needs the plan and its own records, and nothing of other families. */
@@ -86,20 +86,31 @@ final class FamilyReplay {
         context.messageCount += getMessageCount();
     }
 
+    /** Returns the family of an email before its first delivery, which is the next record that it must get. */
+    static FamilyReplay startAtDelivery(
+            long emailId, PlannedDelivery planned, @Nullable DeliveredMessage delivered, ReplayContext context) {
+        FamilyReplay family = new FamilyReplay(emailId, 1, emailId, new Family(), context);
+        family.isAffected = planned.isAffected();
+        family.delivered = delivered;
+        if (planned.change() != null) {
+            context.changedVerdicts.addDelivery(new EmailId(emailId), planned.change());
+        }
+        return family;
+    }
+
     /** Replays an uncancelled record that changes only the flags of {@code part.images}, or else returns false. */
-    boolean tryReplayLocally(RecordOutline outline, FamilyRecord part, ReplayContext context) {
-        if ((outline.getAction() != Verb.ActionCase.FETCH && outline.getAction() != Verb.ActionCase.SET_FLAGS)
+    boolean tryReplayLocally(HistoryRecord record, FamilyRecord part, ReplayContext context) {
+        if ((!record.getVerb().hasFetch() && !record.getVerb().hasSetFlags())
                 || part.deletesEdition
                 || part.images.size() != part.ordinals.size()) {
             return false;
         }
-        HistoryRecord record = outline.parseRecord();
         for (int ordinal : part.ordinals) {
             if (record.getVerb().getMessages(ordinal).hasPendingReturn()) {
                 return false;
             }
         }
-        FamilyVerb verb = part.createVerb(outline, live, context.planner);
+        FamilyVerb verb = part.createVerb(record, live);
         if (!timeline.tryReplayLocally(verb, live, context.selectRecord(record.getPosition(), timeline.getFamily()))) {
             return false;
         }
@@ -118,10 +129,9 @@ final class FamilyReplay {
         }
     }
 
-    void replayRecord(RecordOutline outline, FamilyRecord part, long cancellingUndo, ReplayContext context) {
-        HistoryRecord record = outline.parseRecord();
+    void replayRecord(HistoryRecord record, FamilyRecord part, long cancellingUndo, ReplayContext context) {
         RuleContext rules = context.selectRecord(record.getPosition(), timeline.getFamily());
-        FamilyVerb verb = part.createVerb(outline, live, context.planner);
+        FamilyVerb verb = part.createVerb(record, live);
         Family after = LiveFamilies.applyRecord(live, record, part.images, context);
         readEarlierReleaseState(verb, part, after, context);
         observeImages(record.getVerb(), part, cancellingUndo == context.openUndo, context);
@@ -255,15 +265,6 @@ final class FamilyReplay {
                         || images.getAfter()
                                 .getFolder()
                                 .equals(images.getBefore().getFolder()));
-        if (!keepsUid) {
-            delivered = null;
-        } else if (verb.getFetch().getLevelValue() > delivered.shown().getNumber()) {
-            delivered = new DeliveredMessage(
-                    delivered.uid(),
-                    verb.getFetch().getLevel(),
-                    delivered.sizeBytes(),
-                    delivered.headerSizeBytes(),
-                    delivered.internalDateMs());
-        }
+        delivered = keepsUid ? delivered.withShown(verb.getFetch().getLevel()) : null;
     }
 }

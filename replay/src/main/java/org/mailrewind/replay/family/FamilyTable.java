@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ import org.mailrewind.replay.ReplaySource;
 
 /** A set of families that are replayed together. It gives each record to those that it concerns, and parses no other record. */
 final class FamilyTable {
+    /** The families that are not expanded. {@link #findFamily} expands one. */
+    final MemoizedFamilies memoized;
+
     private final ReplayContext context;
     private final Long2ObjectMap<FamilyReplay> familiesByEmail = new Long2ObjectOpenHashMap<>(4, Hash.FAST_LOAD_FACTOR);
     private final List<FamilyRecord> parts = new ArrayList<>(0);
@@ -40,19 +44,36 @@ final class FamilyTable {
     @Nullable
     Long2LongMap touchedMessages;
 
+    private long recordPosition;
+
     FamilyTable(ReplayContext context) {
         this.context = context;
+        memoized = new MemoizedFamilies(context, editions);
     }
 
     @Nullable
     FamilyReplay findFamily(long emailId) {
-        return familiesByEmail.get(emailId);
+        FamilyReplay family = familiesByEmail.get(emailId);
+        if (family == null) {
+            family = memoized.takeFamily(emailId);
+            if (family != null) {
+                addEmail(emailId, family);
+            }
+        }
+        return family;
+    }
+
+    void expandFamilies() {
+        if (!memoized.isEmpty()) {
+            Arrays.stream(memoized.listEmailIds()).forEach(this::findFamily);
+        }
     }
 
     LongSet getEmailIds() {
         return familiesByEmail.keySet();
     }
 
+    /** Omits the {@link #memoized} families. */
     List<FamilyReplay> listFamilies() {
         List<FamilyReplay> families = new ArrayList<>(familiesByEmail.size());
         for (Long2ObjectMap.Entry<FamilyReplay> entry : familiesByEmail.long2ObjectEntrySet()) {
@@ -84,16 +105,27 @@ final class FamilyTable {
     }
 
     void replayRecord(RecordOutline outline, ReplaySource source) {
-        if (familiesByEmail.isEmpty()) {
+        if (familiesByEmail.isEmpty() && memoized.isEmpty()) {
             return;
         }
+        boolean mayDeleteEdition = !editions.isEmpty()
+                && outline.isDeletion()
+                && outline.testAnyKeptEmail(emailId -> editions.mayHaveEdition(emailId, source));
+        if (mayDeleteEdition) {
+            expandFamilies();
+        } else if (touchedMessages == null && memoized.tryReplayRecord(outline) && familiesByEmail.isEmpty()) {
+            return;
+        }
+        replayForExpandedFamilies(outline, mayDeleteEdition, source);
+    }
+
+    private void replayForExpandedFamilies(RecordOutline outline, boolean mayDeleteEdition, ReplaySource source) {
+        recordPosition = outline.getPosition();
         outline.visitEmailIds(partCreator);
         if (!outline.isSummarized()) {
             listUnnamedFamilies(outline).forEach(this::getPart);
         }
-        if (!editions.isEmpty()
-                && outline.isDeletion()
-                && outline.testAnyKeptEmail(emailId -> editions.mayHaveEdition(emailId, source))) {
+        if (mayDeleteEdition) {
             addEditionParts(outline, source);
         }
         if (parts.isEmpty()) {
@@ -101,15 +133,16 @@ final class FamilyTable {
         }
         fillParts(outline);
         long cancellingUndo = context.planner.findCancellingUndo(outline);
+        HistoryRecord record = outline.parseRecord();
         for (FamilyRecord part : parts) {
             part.family.pendingRecord = null;
             if (outline.getPosition() >= part.family.startPosition) {
-                if (cancellingUndo == 0 && part.family.tryReplayLocally(outline, part, context)) {
+                if (cancellingUndo == 0 && part.family.tryReplayLocally(record, part, context)) {
                     markTouched(part.images);
                     continue;
                 }
                 markTouched(part.family);
-                part.family.replayRecord(outline, part, cancellingUndo, context);
+                part.family.replayRecord(record, part, cancellingUndo, context);
                 markTouched(part.family);
             }
             indexFolders(part.family);
@@ -201,11 +234,13 @@ final class FamilyTable {
         FamilyRecord creating = findPart(findCreatedEmailId(outline.parseRecord()));
         if (creating != null) {
             creating.createsEmail = true;
+            creating.placements =
+                    verb.hasDeliver() ? context.planner.findPlacements(outline.readDelivery()) : List.of();
         }
     }
 
     private @Nullable FamilyRecord findPart(long emailId) {
-        FamilyReplay family = familiesByEmail.get(emailId);
+        FamilyReplay family = memoized.hasReplayed(emailId, recordPosition) ? null : findFamily(emailId);
         return family == null ? null : getPart(family);
     }
 
@@ -219,6 +254,7 @@ final class FamilyTable {
 
     /** Removes the folder's families from the index. {@link #replayRecord} adds those again that still use it. */
     private Collection<FamilyReplay> takeFolderUsers(String folder) {
+        expandFamilies();
         if (familiesByFolder == null) {
             familiesByFolder = new HashMap<>();
             listFamilies().forEach(this::indexFolders);

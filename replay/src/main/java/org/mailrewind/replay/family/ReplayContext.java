@@ -15,6 +15,8 @@ import org.mailrewind.replay.plan.Planner;
 
 /** What the families of one mailbox share, and the rules' view of it at the record being replayed. */
 final class ReplayContext implements RuleContext {
+    final ReplayPlan plan;
+    final @Nullable FamilyTrie trie;
     final long openUndo;
     final Planner planner;
     final EmailLinks links;
@@ -25,11 +27,16 @@ final class ReplayContext implements RuleContext {
     /** The sum of {@link FamilyReplay#getMessageCount} over all families. */
     long messageCount;
 
+    /** Set while {@link MemoizedFamilies} replays steps, which have no positions. */
+    boolean assumesFoldersExist;
+
     private final Map<String, String> folderNames = new HashMap<>(0);
     private long position;
     private Family family = new Family();
 
-    ReplayContext(ReplayPlan plan, Planner planner) {
+    ReplayContext(ReplayPlan plan, Planner planner, @Nullable FamilyTrie trie) {
+        this.plan = plan;
+        this.trie = trie;
         this.openUndo = plan.getOpenRepair().undo();
         this.planner = planner;
         this.links = new EmailLinks(plan.getStartPosition());
@@ -58,7 +65,7 @@ final class ReplayContext implements RuleContext {
 
     @Override
     public boolean hasFolder(String name) {
-        return planner.getNewPlan().getFolders().hasFolderAfter(name, position);
+        return assumesFoldersExist || planner.getNewPlan().getFolders().hasFolderAfter(name, position);
     }
 
     @Override

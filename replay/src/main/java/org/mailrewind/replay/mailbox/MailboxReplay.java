@@ -14,6 +14,7 @@ import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.replay.ReplaySource;
 import org.mailrewind.replay.UnchangedEmail;
 import org.mailrewind.replay.family.Families;
+import org.mailrewind.replay.family.FamilyTrie;
 import org.mailrewind.replay.plan.Planner;
 
 /**
@@ -40,16 +41,18 @@ public final class MailboxReplay {
      * @param oldFilter evaluates the plan without the open repair, and {@code newFilter} the one with it
      * @param layoutIndex the mailbox's entries from {@link HistoryRecords#toLayoutIndexEntry}
      *     after the plan's start position, in order, from the same view as {@code live}
+     * @param trie null to run the rules for every family
      */
     public MailboxReplay(
             ReplayPlan plan,
             RepairFilter oldFilter,
             RepairFilter newFilter,
             LiveMailboxView live,
-            List<HistoryRecord> layoutIndex) {
+            List<HistoryRecord> layoutIndex,
+            @Nullable FamilyTrie trie) {
         this.plan = plan;
         this.planner = new Planner(plan, oldFilter, newFilter, live, layoutIndex);
-        this.families = new Families(plan, planner, newFilter);
+        this.families = new Families(plan, planner, newFilter, trie);
         this.diffBuilder = new DiffBuilder(planner, families);
         this.lastPosition = plan.getStartPosition();
     }

@@ -33,7 +33,7 @@ public final class FolderHistory {
         return lastChangePosition > position;
     }
 
-    boolean hasFolder(String name) {
+    public boolean hasFolder(String name) {
         return names.contains(name);
     }
 

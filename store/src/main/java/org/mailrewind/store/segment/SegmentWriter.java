@@ -199,7 +199,7 @@ public final class SegmentWriter implements AutoCloseable {
     private void addRecord(@Nullable RecordOutline record, byte[] row) {
         int shapeIndex = findShapeIndex(outline.shape);
         boolean hasFragments = encodeOutline(
-                outline, shapeIndex, record == null || outline.shape.summary() == null ? null : record.splitRecord());
+                outline, shapeIndex, record == null || outline.shape.summary() == null ? null : record.findFragments());
         if (record != null && hasFragments) {
             byte[] address = record.getClientAddress().toByteArray();
             columns[Columns.CLIENT_ADDRESSES].addValue(ordinal, address, 0, address.length);

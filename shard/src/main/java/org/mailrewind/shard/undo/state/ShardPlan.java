@@ -3,10 +3,12 @@ package org.mailrewind.shard.undo.state;
 import com.github.benmanes.caffeine.cache.Interner;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.UndoStep;
@@ -18,6 +20,7 @@ import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.PositionRange;
 import org.mailrewind.replay.Repair;
 import org.mailrewind.replay.ReplayPlan;
+import org.mailrewind.replay.family.FamilyTrie;
 import org.mailrewind.shard.filter.RecordedFilters;
 import org.mailrewind.shard.filter.ReplayFilter;
 import org.mailrewind.shard.proto.ResolvedRepair;
@@ -33,12 +36,17 @@ public final class ShardPlan {
     /** The plans of a node's shards and open undos share each repair's sources. */
     private static final Interner<org.mailrewind.client.proto.Repair> REPAIRS = Interner.newWeakInterner();
 
+    /** They also share a trie for each interned repair. Another repair has other verdicts, and would find the trie full. */
+    private static final Map<org.mailrewind.client.proto.Repair, FamilyTrie> TRIES_BY_REPAIR =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
     private final ReplayPlans replayPlans;
     private final ReplayPlan replayPlan;
     private final RecordedFilters recordedFilters = new RecordedFilters();
     private final Long2ObjectMap<ResolvedRepair> repairsByUndo = new Long2ObjectOpenHashMap<>();
     private final Map<Long, ReplayFilter.Handle> filtersByUndo = new ConcurrentHashMap<>();
 
+    private final FamilyTrie familyTrie;
     private final boolean usesShortcuts;
     private final boolean hasUserFilter;
     private final long createdPosition;
@@ -61,6 +69,7 @@ public final class ShardPlan {
         lastPositionBelowLevel5 = reader.getLastPositionBelowLevel5();
         committed.forEach(this::addRepair);
         addRepair(open);
+        familyTrie = TRIES_BY_REPAIR.computeIfAbsent(getRepair(open.getUndo()).getRepair(), _ -> new FamilyTrie());
         hasUserFilter = repairsByUndo.values().stream()
                 .anyMatch(repair -> repair.getRepair().hasUserFilterSource());
         replayPlans = new ReplayPlans(
@@ -171,6 +180,11 @@ public final class ShardPlan {
     /** If false, as in a verification, a replay reads no replay segment and evaluates each filter in full. */
     public boolean usesShortcuts() {
         return usesShortcuts;
+    }
+
+    /** Returns null without {@link #usesShortcuts}. */
+    public @Nullable FamilyTrie getFamilyTrie() {
+        return usesShortcuts ? familyTrie : null;
     }
 
     /** Returns whether the open repair's filter has a body test that a text index can answer. */

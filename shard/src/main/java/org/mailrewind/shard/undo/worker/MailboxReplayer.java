@@ -116,8 +116,8 @@ public final class MailboxReplayer {
         this.newFilter = new PlanFilter(plan, replayPlan, scriptWork);
         this.hasCutoverInWindow =
                 layoutEntries.stream().anyMatch(entry -> entry.getVerb().hasCutover());
-        this.replay =
-                new MailboxReplay(replayPlan, oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries);
+        this.replay = new MailboxReplay(
+                replayPlan, oldFilter, newFilter, new LiveMailboxAdapter(mailbox), layoutEntries, plan.getFamilyTrie());
         for (HistoryRecord entry : layoutEntries) {
             variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
                     + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();

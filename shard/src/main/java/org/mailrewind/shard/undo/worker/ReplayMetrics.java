@@ -3,6 +3,7 @@ package org.mailrewind.shard.undo.worker;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Counts the work of one node's undo tasks, as leader and as follower. Thread-safe. */
 public final class ReplayMetrics {
     private static final Logger LOG = LoggerFactory.getLogger(ReplayMetrics.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     record Work(long verbCount, long verbCountWithoutSegment, long cpuNanos) {
         Work add(Work other) {
@@ -38,7 +40,7 @@ public final class ReplayMetrics {
     }
 
     static long readThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     void addTask(int shard, long slot, long stepId, Work work) {
@@ -52,7 +54,7 @@ public final class ReplayMetrics {
                         : added);
     }
 
-    /** Logs this node's share of a step that has finished, if it had one. */
+    /** Logs this node's share of a step that has finished, if it had one. The warm-up's shard has a negative number. */
     public void logStep(ShardContext context, UndoState state) {
         // A log can be applied without a context, but then no task has run.
         if (unloggedWork.isEmpty()) {
@@ -60,7 +62,7 @@ public final class ReplayMetrics {
         }
         int shard = context.getShard();
         StepWork step = unloggedWork.remove(new Key(shard, state.getSlot()));
-        if (step != null && step.stepId() == state.getStepId()) {
+        if (shard >= 0 && step != null && step.stepId() == state.getStepId()) {
             LOG.info(
                     "Shard {} finished {} of undo {}: this node replayed {} verbs, {} of them without a replay segment, and its workers used {} ms of CPU time",
                     shard,

@@ -1,0 +1,77 @@
+package org.mailrewind.replay.family;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.ShownLevel;
+import org.mailrewind.replay.UnchangedEmail;
+
+/**
+ * Remembers what the rules make of each sequence of records on a single message. The result depends on neither
+ * the mailbox nor the repair, and most affected emails have one of a few thousand sequences. Thread-safe.
+ */
+public final class FamilyTrie {
+    /** A node takes about a kilobyte. Frequent sequences occur early, so none is evicted. */
+    private static final int MAX_NODE_COUNT = 4096;
+
+    /** Computing a node replays its whole sequence. */
+    private static final int MAX_DEPTH = 24;
+
+    /**
+     * What a mailbox needs of a family, with the ids of the email for which it was first computed.
+     *
+     * @param diff only the family's change records
+     * @param shown the highest level that a Fetch has shown, or null if the message has lost its delivered UID
+     * @param isIndexed whether the family has entered the {@link EditionIndex}
+     */
+    record Result(
+            MailboxDiff diff,
+            @Nullable UnchangedEmail unchangedEmail,
+            @Nullable ShownLevel shown,
+            boolean isIndexed,
+            int messageCount) {}
+
+    /** The family after {@link #steps}. */
+    static final class Node {
+        final List<FamilyStep> steps;
+
+        /** Those that the last step is the first to mention. The result holds only for a plan that has them. */
+        final List<String> newFolders;
+
+        /** Null if the family cannot be memoized. */
+        final @Nullable Result result;
+
+        private final Map<FamilyStep, Node> children = new ConcurrentHashMap<>(2);
+
+        Node(List<FamilyStep> steps, List<String> newFolders, @Nullable Result result) {
+            this.steps = steps;
+            this.newFolders = newFolders;
+            this.result = result;
+        }
+
+        @Nullable
+        Node findChild(FamilyStep step) {
+            return children.get(step);
+        }
+    }
+
+    final Node root = new Node(List.of(), List.of(), null);
+    private final AtomicInteger nodeCount = new AtomicInteger();
+
+    public int getNodeCount() {
+        return nodeCount.get();
+    }
+
+    boolean canAddChild(Node parent) {
+        return nodeCount.get() < MAX_NODE_COUNT && parent.steps.size() < MAX_DEPTH;
+    }
+
+    void addChild(Node parent, Node child) {
+        if (parent.children.putIfAbsent(child.steps.getLast(), child) == null) {
+            nodeCount.incrementAndGet();
+        }
+    }
+}
