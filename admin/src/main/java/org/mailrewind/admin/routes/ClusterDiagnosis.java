@@ -29,6 +29,8 @@ import org.mailrewind.raft.fence.Epochs;
  * fault that exists now. A warning is a risk, and never makes the cluster unhealthy: a rolling restart waits for that.
  */
 final class ClusterDiagnosis {
+    private static final long MAX_CURRENT_CAUSE_AGE_SECONDS = 10;
+
     private static final long MAX_CLOCK_OFFSET_MS = 1_000;
 
     private final ClusterSurvey survey;
@@ -237,9 +239,12 @@ final class ClusterDiagnosis {
                 : "its shard leaderships and undo work go to other nodes";
         survey.findReport(node)
                 .filter(NodeReport::hasSlowness)
-                .ifPresent(report -> warnings.add(node.getDescription().getName() + " is slow: "
-                        + report.getSlowness().getCause() + "; " + consequence
-                        + " until it recovers; check its machine"));
+                .map(NodeReport::getSlowness)
+                .ifPresent(slowness -> warnings.add(node.getDescription().getName()
+                        + (slowness.getCauseAgeSeconds() < MAX_CURRENT_CAUSE_AGE_SECONDS
+                                ? " is slow: "
+                                : " is on probation; " + slowness.getCauseAgeSeconds() + " s ago it was slow: ")
+                        + slowness.getCause() + "; " + consequence + " until it recovers; check its machine"));
     }
 
     private void checkPlacement() {

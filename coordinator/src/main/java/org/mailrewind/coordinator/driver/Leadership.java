@@ -80,6 +80,7 @@ final class Leadership {
 
     void start() {
         planRepeatedly();
+        planLeadersRepeatedly();
         onStateChange();
     }
 
@@ -167,14 +168,14 @@ final class Leadership {
         if (state.hasTopology()) {
             monitor.onHeartbeat(report);
             catchUps.onHeartbeat(report);
-            monitor.addVerdicts(report.getDescription(), response);
+            monitor.addVerdicts(report, response);
             response.setFromLeader(true)
                     .setClockMs(environment.scheduler().getTimeMs())
                     .setUndoActive(UndoDirectives.isAnyActive(
                             state,
                             tasks.getLastUndoProgressMs(),
                             environment.scheduler().getTimeMs()))
-                    .setUndoRunning(States.listPendingUndos(state).stream().anyMatch(UndoDirectives::isRunning));
+                    .setUndoRunning(isUndoRunning());
             States.listOpenUndos(state).stream()
                     .filter(Undo::getAllowsUnavailable)
                     .forEach(undo -> Arrays.stream(UndoDirectives.listShards(
@@ -226,6 +227,17 @@ final class Leadership {
         return CoordinatorResponse.newBuilder()
                 .setState(selection.setTimeMs(environment.scheduler().getTimeMs()))
                 .build();
+    }
+
+    private boolean isUndoRunning() {
+        return States.listPendingUndos(environment.state().get()).stream().anyMatch(UndoDirectives::isRunning);
+    }
+
+    private void planLeadersRepeatedly() {
+        if (!stopped) {
+            environment.scheduler().schedule(LeaderBalancer.PLANNING_INTERVAL_MS, this::planLeadersRepeatedly);
+            monitor.planLeaders(isUndoRunning(), tasks.countUncommittedMailboxes());
+        }
     }
 
     private void planRepeatedly() {

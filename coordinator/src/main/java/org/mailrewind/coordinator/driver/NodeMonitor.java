@@ -46,6 +46,8 @@ final class NodeMonitor {
     private final SilenceTracker silenceTracker;
     private final SlowNodeDetector storageDetector = new SlowNodeDetector();
     private final SlowNodeDetector frontendDetector = new SlowNodeDetector();
+    private final CapacityTracker capacityTracker = new CapacityTracker();
+    private final LeaderBalancer leaderBalancer;
     private Topology indexedTopology = Topology.getDefaultInstance();
     private Map<String, Node> nodesByKey = Map.of();
     private Topology lostTopology = Topology.getDefaultInstance();
@@ -57,6 +59,7 @@ final class NodeMonitor {
         this.rebuildDelayMs = Math.max(rebuildDelay.toMillis(), DOWN_TIMEOUT_MS);
         this.startedMs = environment.scheduler().getMonotonicMs();
         this.silenceTracker = new SilenceTracker(startedMs);
+        this.leaderBalancer = new LeaderBalancer(this::getLeaderShare, startedMs);
     }
 
     void onHeartbeat(NodeReport report) {
@@ -79,6 +82,10 @@ final class NodeMonitor {
             silenceTracker.recordHeartbeat(node.getId(), nowMs);
             heartbeats.put(node.getId(), new Heartbeat(report, nowMs));
             getDetector(report.getDescription()).onReport(getKey(report.getDescription()), report, nowMs);
+            if (description.getRole() == NodeRole.NODE_ROLE_STORAGE) {
+                capacityTracker.onReport(description.getRpcAddress(), report.getDelays(), nowMs);
+                leaderBalancer.onReport(description.getRpcAddress(), report, nowMs);
+            }
         }
         if (description.getRole() == NodeRole.NODE_ROLE_STORAGE) {
             if (node == null) {
@@ -96,11 +103,24 @@ final class NodeMonitor {
         }
     }
 
-    /** Adds the verdicts on slow and silent nodes to the response to a heartbeat of {@code sender}. */
-    void addVerdicts(NodeDescription sender, HeartbeatResponse.Builder response) {
+    /** Adds the verdicts on slow and silent nodes, and the assigned leaders, to the response to {@code report}. */
+    void addVerdicts(NodeReport report, HeartbeatResponse.Builder response) {
+        NodeDescription sender = report.getDescription();
+        response.putAllAssignedLeaders(leaderBalancer.listAssignments(report));
         Optional.ofNullable(silences).ifPresent(response::setSilences);
         response.addAllSlowNodes(storageDetector.listSlowKeys());
         getDetector(sender).findSlowness(getKey(sender)).ifPresent(response::setSlowness);
+    }
+
+    /** See {@link LeaderBalancer#planLeaders}. */
+    void planLeaders(boolean isUndoRunning, Map<Integer, Long> uncommittedCounts) {
+        long nowMs = environment.scheduler().getMonotonicMs();
+        capacityTracker.updateShares(isUndoRunning, nowMs);
+        leaderBalancer.planLeaders(environment.state().get().getTopology(), isUndoRunning, uncommittedCounts, nowMs);
+    }
+
+    private LeaderShare getLeaderShare(String node) {
+        return storageDetector.getLeaderShare(node).min(capacityTracker.getLeaderShare(node));
     }
 
     private SlowNodeDetector getDetector(NodeDescription node) {

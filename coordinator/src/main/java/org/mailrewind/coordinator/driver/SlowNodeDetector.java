@@ -1,6 +1,7 @@
 package org.mailrewind.coordinator.driver;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.coordinator.proto.NodeDelays;
 import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.Slowness;
@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Judges the nodes of one role against each other, so a load that delays all of them marks none
  * (journal/design/slow-nodes.md). A node is slow after repeated outliers, and recovers after a probation without them, which
- * doubles with each episode. Not thread-safe.
+ * doubles with each episode. Where many nodes are slow in turn, as on shared hosts, a verdict needs more evidence. Not
+ * thread-safe.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -32,6 +33,18 @@ final class SlowNodeDetector {
     private static final int MAX_PROBATION_DOUBLINGS = 5;
     /** After this long without an episode, a node's next one counts as its first. */
     private static final long EPISODE_MEMORY_MS = 900_000;
+
+    /** The evidence for a verdict if one other node has had a recent episode. It doubles with each further node. */
+    private static final int FIRST_REQUIRED_EVIDENCE = 8;
+
+    private static final int MAX_EVIDENCE_DOUBLINGS = 7;
+    private static final double MAX_EVIDENCE_PER_REPORT = 64;
+    private static final double EVIDENCE_DECAY = 0.9;
+    /** The hand-overs of a reduced share have ended by then. */
+    private static final long REDUCTION_DELAY_MS = 1_500;
+
+    /** @param ratio the value divided by the limit for its signal */
+    private record Outlier(Signal signal, String cause, double ratio) {}
 
     private enum Signal {
         // First, because a stalled process also measures long round trips and syncs.
@@ -64,6 +77,12 @@ final class SlowNodeDetector {
         long probationEndMs;
         int episodeCount;
         String cause = "";
+        long causeMs;
+        long episodeStartMs;
+        /** Rises by the squared ratio of each report's largest outlier, and decays with each other report. */
+        double evidence;
+
+        LeaderShare share = LeaderShare.NONE;
 
         NodeState(String key) {
             this.key = key;
@@ -96,19 +115,26 @@ final class SlowNodeDetector {
         node.reportedMs = nowMs;
         if (!known && report.hasSlowness()) {
             // The verdict of the coordinator's previous leader.
-            startEpisode(
-                    node, report.getSlowness().getCause(), report.getSlowness().getEpisodeCount(), nowMs);
+            node.cause = report.getSlowness().getCause();
+            node.causeMs = nowMs - 1000 * report.getSlowness().getCauseAgeSeconds();
+            startEpisode(node, report.getSlowness().getEpisodeCount(), nowMs);
         }
-        boolean hasCause = false;
-        for (Signal signal : Signal.values()) {
-            String cause = describeOutlier(node, signal, nowMs);
-            if (cause != null) {
-                // The first signal explains the later ones: a node without CPU time also syncs slowly.
-                node.cause = hasCause ? node.cause : cause;
-                hasCause = true;
-                onOutlier(node, cause, node.addOutlier(signal, nowMs), nowMs);
-            }
+        List<Outlier> outliers = Arrays.stream(Signal.values())
+                .flatMap(signal -> findOutlier(node, signal, nowMs).stream())
+                .toList();
+        if (outliers.isEmpty()) {
+            node.evidence = EVIDENCE_DECAY * node.evidence;
+            return;
         }
+        double ratio = outliers.stream().mapToDouble(Outlier::ratio).max().orElseThrow();
+        node.evidence = Math.min(
+                node.evidence + Math.min(ratio * ratio, MAX_EVIDENCE_PER_REPORT),
+                FIRST_REQUIRED_EVIDENCE << MAX_EVIDENCE_DOUBLINGS);
+        // The first signal explains the later ones: a node without CPU time also syncs slowly.
+        node.cause = outliers.getFirst().cause();
+        node.causeMs = nowMs;
+        outliers.forEach(outlier ->
+                onOutlier(node, outliers.getFirst().signal(), node.addOutlier(outlier.signal(), nowMs), nowMs));
     }
 
     /** Ends the episodes of nodes that have recovered or are down, and those that the remaining nodes cannot cover. */
@@ -128,18 +154,24 @@ final class SlowNodeDetector {
         return List.copyOf(slowNodes.keySet());
     }
 
+    LeaderShare getLeaderShare(String key) {
+        NodeState node = slowNodes.get(key);
+        return node == null ? LeaderShare.FULL : node.share;
+    }
+
     Optional<Slowness> findSlowness(String key) {
         return Optional.ofNullable(slowNodes.get(key))
                 .map(node -> Slowness.newBuilder()
                         .setCause(node.cause)
+                        .setCauseAgeSeconds((node.reportedMs - node.causeMs) / 1000)
                         .setEpisodeCount(node.episodeCount)
                         .build());
     }
 
-    private @Nullable String describeOutlier(NodeState node, Signal signal, long nowMs) {
+    private Optional<Outlier> findOutlier(NodeState node, Signal signal, long nowMs) {
         double value = signal.getter.applyAsDouble(node.report.getDelays());
         if (value <= signal.margin) {
-            return null;
+            return Optional.empty();
         }
         double[] otherValues = nodes.values().stream()
                 .filter(other -> !other.equals(node) && other.isComparable(nowMs))
@@ -147,30 +179,51 @@ final class SlowNodeDetector {
                 .sorted()
                 .toArray();
         if (otherValues.length == 0) {
-            return null;
+            return Optional.empty();
         }
         double median = otherValues[otherValues.length / 2];
-        return value > signal.factor * median + signal.margin
-                ? signal.format.formatted(Math.round(value), Math.round(median)) + " on its peers"
-                : null;
+        double ratio = value / (signal.factor * median + signal.margin);
+        String cause = signal.format.formatted(Math.round(value), Math.round(median)) + " on its peers";
+        return ratio > 1 ? Optional.of(new Outlier(signal, cause, ratio)) : Optional.empty();
     }
 
-    private void onOutlier(NodeState node, String cause, int outlierCount, long nowMs) {
+    /**
+     * A node that lacks CPU time may only have too much work, so it first gives up about half of its leaderships. Any other
+     * delay affects each shard that it leads.
+     */
+    private void onOutlier(NodeState node, Signal firstSignal, int outlierCount, long nowMs) {
         if (slowNodes.containsKey(node.key)) {
             // Healthy nodes have isolated outliers too.
             if (outlierCount > 1) {
                 node.restartProbation(nowMs);
             }
-        } else if (outlierCount >= MIN_OUTLIER_COUNT && slowNodes.size() < computeMaxSlowCount(nowMs)) {
-            LOG.warn("Node {} is slow: {}", node.report.getDescription().getName(), cause);
+            if (nowMs - node.episodeStartMs < REDUCTION_DELAY_MS) {
+                node.evidence = 0;
+            } else if (node.evidence >= Math.max(MIN_OUTLIER_COUNT, computeRequiredEvidence(node, nowMs))) {
+                node.share = LeaderShare.NONE;
+            }
+        } else if (outlierCount >= MIN_OUTLIER_COUNT
+                && node.evidence >= computeRequiredEvidence(node, nowMs)
+                && slowNodes.size() < computeMaxSlowCount(nowMs)) {
+            LOG.warn("Node {} is slow: {}", node.report.getDescription().getName(), node.cause);
             boolean relapse = nowMs - node.probationEndMs < EPISODE_MEMORY_MS;
-            startEpisode(node, cause, relapse ? node.episodeCount + 1 : 1, nowMs);
+            startEpisode(node, relapse ? node.episodeCount + 1 : 1, nowMs);
+            node.share = firstSignal == Signal.CPU ? LeaderShare.REDUCED : LeaderShare.NONE;
         }
     }
 
-    private void startEpisode(NodeState node, String cause, int episodeCount, long nowMs) {
-        node.cause = cause;
+    private long computeRequiredEvidence(NodeState node, long nowMs) {
+        long otherCount = nodes.values().stream()
+                .filter(other -> !other.equals(node)
+                        && other.episodeCount > 0
+                        && nowMs - other.episodeStartMs < EPISODE_MEMORY_MS)
+                .count();
+        return otherCount == 0 ? 0 : FIRST_REQUIRED_EVIDENCE << Math.min(otherCount - 1, MAX_EVIDENCE_DOUBLINGS);
+    }
+
+    private void startEpisode(NodeState node, int episodeCount, long nowMs) {
         node.episodeCount = episodeCount;
+        node.episodeStartMs = nowMs;
         node.restartProbation(nowMs);
         slowNodes.put(node.key, node);
     }

@@ -93,6 +93,13 @@ final class TaskSet {
                 .orElse(0);
     }
 
+    /** Returns the mailboxes that the running commits have left, for each shard that has reported. */
+    Map<Integer, Long> countUncommittedMailboxes() {
+        Map<Integer, Long> countsByShard = new HashMap<>();
+        undoTasksById.values().forEach(task -> task.addUncommittedCounts(countsByShard));
+        return countsByShard;
+    }
+
     void cancelAll() {
         cancelAllExcept(Set.of());
     }

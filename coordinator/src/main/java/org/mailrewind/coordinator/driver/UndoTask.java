@@ -93,6 +93,20 @@ final class UndoTask implements ShardTask {
         return lastProgressMs;
     }
 
+    /** See {@link TaskSet#countUncommittedMailboxes}. */
+    void addUncommittedCounts(Map<Integer, Long> countsByShard) {
+        if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT || !UndoDirectives.isRunning(undo)) {
+            return;
+        }
+        for (int shard = 0; shard < progressByShard.length; shard++) {
+            UndoProgress progress = progressByShard[shard];
+            if (progress.getDone() || progress.getMailboxesTotal() > 0) {
+                long count = progress.getDone() ? 0 : progress.getMailboxesTotal() - progress.getMailboxesDone();
+                countsByShard.merge(shard, count, Long::sum);
+            }
+        }
+    }
+
     @Override
     public int[] listShards() {
         return UndoDirectives.listShards(undo, progressByShard.length);

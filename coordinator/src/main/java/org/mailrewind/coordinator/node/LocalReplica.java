@@ -16,7 +16,7 @@ import org.mailrewind.rpc.NodeAddress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running replica. While it leads, it takes its group to the required membership and the preferred leader. */
+/** A running replica. While it leads, it takes its group to the required membership and the assigned or preferred leader. */
 final class LocalReplica {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
     private static final long MAX_CURRENT_LAG_ENTRIES = 1_000;
@@ -35,9 +35,8 @@ final class LocalReplica {
         this.number = number;
         this.group = group;
         this.self = self;
-        // The coordinator serves no mail client, and a new leader would have to observe every node again.
         this.transferPolicy =
-                new TransferPolicy(self, node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
+                new TransferPolicy(node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
     }
 
     RaftGroup<?, ?> getGroup() {
@@ -48,7 +47,12 @@ final class LocalReplica {
      * Starts the next step towards {@code required}, whose first element is the preferred leader. The other parameters
      * are those of {@link TransferPolicy#chooseSuccessor}.
      */
-    void reconcile(List<NodeAddress> required, IntSupplier returnRank, boolean undoRunning, long nowMs) {
+    void reconcile(
+            List<NodeAddress> required,
+            @Nullable NodeAddress assigned,
+            IntSupplier returnRank,
+            boolean undoRunning,
+            long nowMs) {
         if (!group.isLeader()) {
             transferPolicy.onFollowing();
             return;
@@ -63,8 +67,8 @@ final class LocalReplica {
             change = new Change(members, group.changeReplicas(required));
             return;
         }
-        // A move can take hours, and a slow leader cannot wait for its end.
-        if (!transfer.isDone() || (running != null && !transferPolicy.isEvacuating())) {
+        // A move can take hours. The coordinator assigns a successor meanwhile only if this node is slow.
+        if (!transfer.isDone() || (running != null && assigned == null)) {
             return;
         }
         List<NodeAddress> currentVoters =
@@ -72,6 +76,7 @@ final class LocalReplica {
         transferPolicy
                 .chooseSuccessor(
                         required.getFirst(),
+                        assigned,
                         preferSteadyNodes(currentVoters, status.followers()),
                         returnRank,
                         undoRunning,

@@ -35,7 +35,7 @@ final class ReplicaReconciler {
             + " `cluster force-recover` writes its additional mail to files";
 
     /** The coordinator's leader had nothing newer than {@code epoch} when it received a heartbeat sent at {@code timeMs}. */
-    record Confirmation(long epoch, long timeMs, boolean undoRunning) {}
+    record Confirmation(long epoch, long timeMs, boolean undoRunning, Map<Integer, NodeAddress> assignedLeaders) {}
 
     private final NodeAddress self;
     private final ShardReplicas storage;
@@ -47,7 +47,7 @@ final class ReplicaReconciler {
 
     private final Set<Integer> discardedGroups = ConcurrentHashMap.newKeySet();
     private final Set<Integer> undeletedGroups = ConcurrentHashMap.newKeySet();
-    private volatile Confirmation confirmation = new Confirmation(0, 0, false);
+    private volatile Confirmation confirmation = new Confirmation(0, 0, false, Map.of());
     private long cleanedEpoch;
 
     /** {@code storage} also hosts {@link Topologies#COORDINATOR_GROUP}. */
@@ -85,6 +85,7 @@ final class ReplicaReconciler {
             findReplica(group)
                     .ifPresent(replica -> replica.reconcile(
                             listRequired(topology, group),
+                            latest.assignedLeaders().get(group),
                             () -> Topologies.getLeaderRank(topology, group),
                             latest.undoRunning(),
                             nowMs));

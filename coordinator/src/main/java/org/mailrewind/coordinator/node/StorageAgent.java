@@ -10,9 +10,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.RenewalWitness;
@@ -85,6 +87,7 @@ public final class StorageAgent implements AutoCloseable {
     private final ThreadScheduler delayThread = new ThreadScheduler("node-delays");
     private final ThreadScheduler readProbeThread = new ThreadScheduler("node-read-probe");
     private final AwaitedShards awaitedShards = new AwaitedShards(heartbeatThread::getMonotonicMs);
+    private final SpareCoreMeter spareCoreMeter = new SpareCoreMeter(SpareCoreMeter::readCounters);
     private final ReadProbe readProbe;
     private final RaftNode raft;
     private final DelayMeter delayMeter;
@@ -450,10 +453,11 @@ public final class StorageAgent implements AutoCloseable {
         Optional.ofNullable(silences).ifPresent(report::setSilences);
         double logSyncMs = raft.takeLogSyncDelay().toNanos() / 1e6;
         long readMs = readProbe.takeDelayMs();
-        delayMeter
-                .takeDelays()
-                .ifPresent(delays ->
-                        report.setDelays(delays.setLogSyncMs(logSyncMs).setReadMs((double) readMs)));
+        OptionalDouble spareCores = spareCoreMeter.takeSpareCores();
+        delayMeter.takeDelays().ifPresent(delays -> {
+            spareCores.ifPresent(delays::setSpareCores);
+            report.setDelays(delays.setLogSyncMs(logSyncMs).setReadMs((double) readMs));
+        });
         long sentMs = heartbeatThread.getMonotonicMs();
         long sentTimeMs = clock.millis();
         Optional<HeartbeatResponse> response =
@@ -472,10 +476,16 @@ public final class StorageAgent implements AutoCloseable {
             return;
         }
         awaitedShards.adoptResponse(response.get(), sentMs);
+        Map<Integer, NodeAddress> assignedLeaders = response.get().getAssignedLeadersMap().entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> NodeAddress.parse(entry.getValue())));
         reconciler.confirm(new ReplicaReconciler.Confirmation(
                 Math.max(report.getEpoch(), newer.getEpoch()),
                 sentMs,
-                response.get().getUndoRunning()));
+                response.get().getUndoRunning(),
+                assignedLeaders));
+        if (!assignedLeaders.values().stream().allMatch(raft.getAddress()::equals)) {
+            replicaThread.execute(this::reconcileReplicas);
+        }
     }
 
     /** The leader read its clock during the call, so only a reading outside the call's interval proves an offset. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.rpc.NodeAddress;
 
 /** Decides when the leader of one group hands over, and to whom. Not thread-safe. */
@@ -13,35 +14,18 @@ final class TransferPolicy {
     /** A node that was slow regains one leadership per interval, so a relapse under load affects few shards. */
     private static final long RETURN_INTERVAL_MS = 1_500;
 
-    private static final long MIN_REPEATED_LEADERSHIP_MS = 60_000;
-    private static final long FIRST_RETRY_DELAY_MS = 500;
-    private static final int MAX_RETRY_DOUBLINGS = 6;
+    private static final long RETRY_DELAY_MS = 500;
 
-    private final NodeAddress self;
     private final Predicate<NodeAddress> isSlow;
     private long returnDueMs = Long.MAX_VALUE;
     private boolean preferredWasSlow;
-    private long evacuationDueMs = Long.MIN_VALUE;
-    private int evacuationCount;
-    private long leadingSinceMs = Long.MAX_VALUE;
-    private boolean hasTriedEvacuation;
-    /** How many leaderships this node has given up for being slow since it last led without an undo. */
-    private int undoEvacuationCount;
+    private long retryDueMs = Long.MIN_VALUE;
 
-    TransferPolicy(NodeAddress self, Predicate<NodeAddress> isSlow) {
-        this.self = self;
+    TransferPolicy(Predicate<NodeAddress> isSlow) {
         this.isSlow = isSlow;
     }
 
-    /** Returns whether this node is slow, and so gives up the leadership. */
-    boolean isEvacuating() {
-        return isSlow.test(self);
-    }
-
     void onFollowing() {
-        undoEvacuationCount += hasTriedEvacuation ? 1 : 0;
-        hasTriedEvacuation = false;
-        leadingSinceMs = Long.MAX_VALUE;
         returnDueMs = Long.MAX_VALUE;
         preferredWasSlow = false;
     }
@@ -49,26 +33,20 @@ final class TransferPolicy {
     /**
      * Returns the node to hand over to now. Call it periodically while this replica leads.
      *
-     * @param currentVoters the other voters that have caught up, in the order of the placement
+     * @param assigned the coordinator's choice, which may be this node; without one, the group returns to {@code preferred}
+     * @param currentVoters the other voters that have caught up
      * @param returnRank the group's index among those that {@code preferred} should lead
-     * @param undoRunning if true, only a slow leader hands over, because its successor must replay again
+     * @param undoRunning if true, the group does not return, because a hand-over would delay the undo
      */
     Optional<NodeAddress> chooseSuccessor(
             NodeAddress preferred,
+            @Nullable NodeAddress assigned,
             List<NodeAddress> currentVoters,
             IntSupplier returnRank,
             boolean undoRunning,
             long nowMs) {
-        leadingSinceMs = Math.min(leadingSinceMs, nowMs);
-        undoEvacuationCount = undoRunning ? undoEvacuationCount : 0;
-        List<NodeAddress> candidates =
-                currentVoters.stream().filter(isSlow.negate()).toList();
-        if (isEvacuating()) {
-            return mayEvacuate(undoRunning, nowMs) ? chooseEvacuationTarget(candidates, nowMs) : Optional.empty();
-        }
-        evacuationCount = 0;
         preferredWasSlow |= isSlow.test(preferred);
-        if (undoRunning || !candidates.contains(preferred)) {
+        if (assigned != null || undoRunning || isSlow.test(preferred) || !currentVoters.contains(preferred)) {
             returnDueMs = Long.MAX_VALUE;
         } else if (returnDueMs == Long.MAX_VALUE) {
             returnDueMs = nowMs + RETURN_DELAY_MS + (preferredWasSlow ? returnRank.getAsInt() * RETURN_INTERVAL_MS : 0);
@@ -76,27 +54,10 @@ final class TransferPolicy {
             returnDueMs = Long.MAX_VALUE;
             return Optional.of(preferred);
         }
-        return Optional.empty();
-    }
-
-    /**
-     * An undo's work can make each leader slow in turn, and each successor starts it again. So a node that has handed over
-     * before keeps the leadership for a time that doubles.
-     */
-    private boolean mayEvacuate(boolean undoRunning, long nowMs) {
-        return !undoRunning
-                || undoEvacuationCount == 0
-                || nowMs - leadingSinceMs
-                        >= MIN_REPEATED_LEADERSHIP_MS << Math.min(undoEvacuationCount - 1, MAX_RETRY_DOUBLINGS);
-    }
-
-    /** An attempt that fails interrupts the group's service, so retries back off and alternate between the candidates. */
-    private Optional<NodeAddress> chooseEvacuationTarget(List<NodeAddress> candidates, long nowMs) {
-        if (candidates.isEmpty() || nowMs < evacuationDueMs) {
+        if (assigned == null || !currentVoters.contains(assigned) || nowMs < retryDueMs) {
             return Optional.empty();
         }
-        hasTriedEvacuation = true;
-        evacuationDueMs = nowMs + (FIRST_RETRY_DELAY_MS << Math.min(evacuationCount, MAX_RETRY_DOUBLINGS));
-        return Optional.of(candidates.get(evacuationCount++ % candidates.size()));
+        retryDueMs = nowMs + RETRY_DELAY_MS;
+        return Optional.of(assigned);
     }
 }

@@ -41,6 +41,23 @@ class SlowNodeDetectorTest {
     }
 
     @Test
+    void causeHasItsAgeDuringTheProbation() {
+        runFor(2, node -> node == 3 ? SLOW : HEALTHY);
+        runFor(8, _ -> HEALTHY);
+        assertThat(detector.findSlowness("3").orElseThrow().getCauseAgeSeconds())
+                .isEqualTo(8);
+    }
+
+    @Test
+    void severeFaultIsFoundSoonAlsoWhereManyNodesHaveBeenSlow() {
+        nodeCount = 40;
+        runFor(60, node -> node < 8 ? SLOW : HEALTHY);
+        runFor(20, _ -> HEALTHY);
+        runFor(10, node -> node == 10 ? createDelays(150, 1, 1) : node == 11 ? createDelays(1, 25, 1) : HEALTHY);
+        assertThat(detector.listSlowKeys()).containsExactly("10");
+    }
+
+    @Test
     void findsADiskThatOnlyReadsSlowly() {
         runFor(2, node -> node == 3 ? HEALTHY.toBuilder().setReadMs(40).build() : HEALTHY);
         assertThat(detector.findSlowness("3").orElseThrow().getCause()).contains("a read from its disk");
@@ -107,7 +124,8 @@ class SlowNodeDetectorTest {
                 Slowness.newBuilder().setCause("cause").setEpisodeCount(3).build();
         detector.onReport("3", NodeReport.newBuilder().setSlowness(slowness).build(), nowMs);
         runFor(39, _ -> HEALTHY);
-        assertThat(detector.findSlowness("3")).contains(slowness);
+        assertThat(detector.findSlowness("3"))
+                .contains(slowness.toBuilder().setCauseAgeSeconds(39).build());
     }
 
     private void runFor(int seconds, IntFunction<NodeDelays> delaysByNode) {

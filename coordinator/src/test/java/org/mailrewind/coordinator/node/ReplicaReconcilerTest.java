@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,33 +29,33 @@ class ReplicaReconcilerTest implements ShardReplicas {
 
     @Test
     void deletesNothingWithoutARecentConfirmationOfItsEpoch() {
-        reconcile(new Confirmation(TOPOLOGY.getEpoch() + 1, nowMs, false));
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs - 3_001, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch() + 1, nowMs, false, Map.of()));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs - 3_001, false, Map.of()));
         assertThat(storedShards).containsExactly(0, 1);
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false, Map.of()));
         assertThat(storedShards).isEmpty();
     }
 
     @Test
     void slowDeletionMakesTheNextOneWaitForANewConfirmation() {
         deletionMs = 60_000;
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false, Map.of()));
         assertThat(storedShards).containsExactly(1);
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false, Map.of()));
         assertThat(storedShards).isEmpty();
     }
 
     @Test
     void replicaWithAnUnsharedRecoveryStaysUntilItIsDiscarded() {
         recoveredShard = 1;
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false, Map.of()));
         assertThat(storedShards).containsExactly(1);
         assertThat(reconciler.createReports(TOPOLOGY))
                 .singleElement()
                 .matches(report -> report.getGroup() == 1 && report.getConflicting());
 
         assertThat(reconciler.discardUnplacedReplica(1)).isTrue();
-        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false));
+        reconcile(new Confirmation(TOPOLOGY.getEpoch(), nowMs, false, Map.of()));
         assertThat(storedShards).isEmpty();
         assertThat(reconciler.createReports(TOPOLOGY)).isEmpty();
     }

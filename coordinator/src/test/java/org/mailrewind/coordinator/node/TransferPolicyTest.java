@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.raft.GroupStatus;
 import org.mailrewind.rpc.NodeAddress;
@@ -19,29 +20,16 @@ class TransferPolicyTest {
     private static final int RETURN_RANK = 4;
 
     private final Set<NodeAddress> slowNodes = new HashSet<>();
-    private final TransferPolicy policy = new TransferPolicy(SELF, slowNodes::contains);
+    private final TransferPolicy policy = new TransferPolicy(slowNodes::contains);
+    private @Nullable NodeAddress assigned;
     private boolean undoRunning;
     private long nowMs;
 
     @Test
-    void slowLeaderHandsOverAtOnceDuringAnUndoAndBacksOffIfThatFails() {
-        slowNodes.add(SELF);
+    void leaderHandsOverToTheAssignedNodeAtOnceDuringAnUndo() {
+        assigned = THIRD;
         undoRunning = true;
-        assertThat(recordTransfers(SELF, 7_000))
-                .containsExactly(entry(0L, SECOND), entry(500L, THIRD), entry(1_500L, SECOND), entry(3_500L, THIRD));
-    }
-
-    @Test
-    void leaderThatAnUndoSlowsAgainStaysForADoublingTime() {
-        slowNodes.add(SELF);
-        undoRunning = true;
-        assertThat(recordTransfers(SELF, 250)).containsOnlyKeys(0L);
-        policy.onFollowing();
-        assertThat(recordTransfers(SELF, 60_250)).containsOnlyKeys(60_000L);
-        policy.onFollowing();
-        assertThat(recordTransfers(SELF, 120_000)).isEmpty();
-        undoRunning = false;
-        assertThat(recordTransfers(SELF, 250)).containsOnlyKeys(0L);
+        assertThat(recordTransfers(SECOND, 1_000)).containsExactly(entry(0L, THIRD), entry(500L, THIRD));
     }
 
     @Test
@@ -55,8 +43,8 @@ class TransferPolicyTest {
     }
 
     @Test
-    void slowLeaderStaysIfAllVotersAreSlow() {
-        slowNodes.addAll(List.of(SELF, SECOND, THIRD));
+    void assignedLeaderDoesNotReturnTheShard() {
+        assigned = SELF;
         assertThat(recordTransfers(SECOND, 60_000)).isEmpty();
     }
 
@@ -81,7 +69,7 @@ class TransferPolicyTest {
         Map<Long, NodeAddress> transfers = new TreeMap<>();
         long startMs = nowMs;
         for (; nowMs < startMs + durationMs; nowMs += 250) {
-            policy.chooseSuccessor(preferred, List.of(SECOND, THIRD), () -> RETURN_RANK, undoRunning, nowMs)
+            policy.chooseSuccessor(preferred, assigned, List.of(SECOND, THIRD), () -> RETURN_RANK, undoRunning, nowMs)
                     .ifPresent(successor -> transfers.put(nowMs - startMs, successor));
         }
         return transfers;
