@@ -21,6 +21,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -105,6 +107,9 @@ public final class ShardHost implements AutoCloseable {
     private final Timer requestTimer;
     private final Future<?> maintenanceTask;
     private volatile @Nullable NodeRenewals nodeRenewals;
+    /** Starts share it, so that {@link #close} waits for them. */
+    private final ReadWriteLock startLock = new ReentrantReadWriteLock();
+
     private boolean closed;
 
     public ShardHost(
@@ -252,11 +257,21 @@ public final class ShardHost implements AutoCloseable {
     }
 
     /**
-     * Starts this node's replica of a shard, from its data if there is any, or returns the running one.
+     * Starts this node's replica of a shard, from its data if there is any, or returns the running one. Different shards
+     * may start concurrently, but no other lifecycle method may run for {@code shard} meanwhile.
      *
      * @param initialVoters see {@link RaftNode#startGroup}
      */
-    public synchronized RaftGroup<?, ?> startReplica(int shard, List<NodeAddress> initialVoters) throws IOException {
+    public RaftGroup<?, ?> startReplica(int shard, List<NodeAddress> initialVoters) throws IOException {
+        startLock.readLock().lock();
+        try {
+            return openReplica(shard, initialVoters);
+        } finally {
+            startLock.readLock().unlock();
+        }
+    }
+
+    private RaftGroup<?, ?> openReplica(int shard, List<NodeAddress> initialVoters) throws IOException {
         if (closed) {
             throw new IllegalStateException("the shard host is closed");
         }
@@ -495,7 +510,12 @@ public final class ShardHost implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        closed = true;
+        startLock.writeLock().lock();
+        try {
+            closed = true;
+        } finally {
+            startLock.writeLock().unlock();
+        }
         timer.close();
         resources.engine.setCompactionDeferred(false);
         scrubTimer.close();

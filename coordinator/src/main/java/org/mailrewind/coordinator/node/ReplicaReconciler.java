@@ -9,6 +9,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final long CONFIRMATION_LIFETIME_MS = 3_000;
+    private static final int MAX_CONCURRENT_START_COUNT = 8;
 
     private static final String UNPLACED_CONFLICT_DESCRIPTION = "its history conflicts with the group's, which runs on"
             + " other nodes and lacks the forced recovery from this replica; it keeps its data until"
@@ -72,9 +75,14 @@ final class ReplicaReconciler {
         Stream.concat(hostedGroups.stream(), replicas.keySet().stream())
                 .distinct()
                 .forEach(group -> storage.setHosts(group, listPossibleHosts(topology, group, silentSeeds)));
-        hostedGroups.stream()
-                .filter(group -> !replicas.containsKey(group))
-                .forEach(group -> startReplica(topology, group));
+        // A start mostly waits for the disk. Closing the executor waits for all.
+        try (ExecutorService starters = Executors.newFixedThreadPool(
+                MAX_CONCURRENT_START_COUNT,
+                Thread.ofPlatform().name("replica-start-", 1).factory())) {
+            hostedGroups.stream()
+                    .filter(group -> !replicas.containsKey(group))
+                    .forEach(group -> starters.execute(() -> startReplica(topology, group)));
+        }
 
         Confirmation latest = confirmation;
         long nowMs = monotonicMs.getAsLong();

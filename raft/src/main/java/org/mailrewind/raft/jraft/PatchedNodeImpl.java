@@ -144,6 +144,11 @@ public final class PatchedNodeImpl extends NodeImpl {
         return getBallotBox().getLastCommittedIndex();
     }
 
+    /** Has the entries up to {@code index} applied, which must be in the log and committed. */
+    public void restoreCommitIndex(long index) {
+        getBallotBox().setLastCommittedIndex(index);
+    }
+
     private BallotBox getBallotBox() {
         return (BallotBox) BALLOT_BOX.get(this);
     }
@@ -306,13 +311,17 @@ public final class PatchedNodeImpl extends NodeImpl {
         } finally {
             writeLock.unlock();
         }
-        TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
+        handleTimeoutNowRequest(createCampaignRequest(getServerId(), term), LibraryProtocol.createClosure(_ -> {}));
+    }
+
+    /** Returns the request that makes {@code candidate}, a follower in {@code term}, campaign at once. */
+    public TimeoutNowRequest createCampaignRequest(PeerId candidate, long term) {
+        return TimeoutNowRequest.newBuilder()
                 .setGroupId(getGroupId())
                 .setServerId(getServerId().toString())
-                .setPeerId(getServerId().toString())
+                .setPeerId(candidate.toString())
                 .setTerm(term)
                 .build();
-        handleTimeoutNowRequest(request, LibraryProtocol.createClosure(_ -> {}));
     }
 
     /** Starts a configuration change, provided that this replica still leads {@code term}. */

@@ -94,6 +94,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final CheckpointScheduler checkpoints;
     private final CheckpointDownload.Storage checkpointStorage;
     private final ApplyMonitor.Probe applyProbe;
+    private final StartupBacklog startupBacklog;
     private final LogPosition discardedEntry;
     private final AtomicBoolean clearingMarkers = new AtomicBoolean();
     private final AtomicBoolean writingIndexes = new AtomicBoolean();
@@ -164,6 +165,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         this.membershipChanges = new MembershipChanges(context, node, stateMachine::allowsPromotion);
         this.handOver = new LeaderHandOver(context, this);
         this.applyProbe = context.applyMonitor().new Probe();
+        this.startupBacklog = new StartupBacklog(node, context.applyMonitor());
         this.checkpoints = new CheckpointScheduler(context, node, log, directory);
         this.checkpointStorage = new CheckpointDownload.Storage(
                 new CheckpointVerifier(stateMachine, directory), new RaftOptions(), context.downloadLimiter(), this);
@@ -186,6 +188,10 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                     directory.getCheckpointRoot(),
                     checkpointStorage))) {
                 node.getFsmCaller().addLastAppliedLogIndexListener(_ -> releaseReadBarriers());
+                startupBacklog.startApplying(
+                        incomplete
+                                ? LogPosition.EMPTY
+                                : directory.getCommitHistory().getLastEntry());
             } else if (inService) {
                 fail(
                         RecoveryAction.REBUILD_FROM_PEERS,
@@ -409,6 +415,10 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         } else if (diskFullRetrier.isWaiting()) {
             // This leader cannot start to serve before its state machine has applied the earlier entries.
             handOverIfDiskIsLow(current);
+        } else if (startupBacklog.isApplying()) {
+            // Only the longest log can win the first election, but a peer that has started earlier may be ready.
+            context.applyMonitor().recordStartingLeader();
+            handOver.scheduleHandOver(current, current.listFollowerAddresses());
         }
         checkpoints.onTick(current, outbound.isTransferringCheckpoint());
         if (incomplete && !isFenced() && clearingMarkers.compareAndSet(false, true)) {
@@ -491,6 +501,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
             leadership = term == 0 ? null : new Leadership(context, node, term, this::stopIfReverted);
         }
         return leadership;
+    }
+
+    @Override
+    public void awaitTurnToApply(long index) {
+        startupBacklog.yieldToLeaders(index, this::isInService);
     }
 
     @Override
@@ -595,6 +610,11 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     void redirectRequests(@Nullable NodeAddress target) {
         successor = target;
         replicationPacer.setSuspended(target != null);
+    }
+
+    /** Returns whether this replica leads, and has applied the entries of earlier terms. */
+    boolean hasStartedToServe() {
+        return serving != null;
     }
 
     boolean hasPendingProposals() {

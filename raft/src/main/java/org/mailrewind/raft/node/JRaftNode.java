@@ -229,6 +229,10 @@ public final class JRaftNode implements RaftNode {
         }
     }
 
+    NodeContext getContext() {
+        return context;
+    }
+
     @Override
     public NodeAddress getAddress() {
         return context.address();

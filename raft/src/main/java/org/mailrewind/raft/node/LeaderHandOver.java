@@ -1,5 +1,6 @@
 package org.mailrewind.raft.node;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -133,7 +134,7 @@ final class LeaderHandOver {
         if (failure.isEmpty() && replica.node.getLeaderTerm() != leadership.getTerm()) {
             return Optional.of(new RaftException(Reason.NOT_LEADER, context.address() + " no longer leads " + group));
         }
-        if (failure.isEmpty() && !runElection(target)) {
+        if (failure.isEmpty() && !runElection(leadership, target)) {
             failure = Optional.of(
                     new RaftException(Reason.OUTCOME_UNKNOWN, target + " has not become the leader of " + group));
         }
@@ -165,18 +166,32 @@ final class LeaderHandOver {
                 .join();
     }
 
-    private boolean runElection(NodeAddress target) {
+    private boolean runElection(Leadership leadership, NodeAddress target) {
         replica.redirectRequests(target);
         try {
             waitUntil(() -> !replica.hasPendingProposals(), DRAIN_TIMEOUT);
-            return replica.node
-                            .transferLeadershipTo(Membership.toPeerId(target))
-                            .isOk()
+            return startElection(leadership, target)
                     && waitUntil(() -> replica.elector.getRemoteLeader() != null, ELECTION_TIMEOUT)
                     && target.equals(replica.elector.getRemoteLeader());
         } finally {
             replica.redirectRequests(null);
         }
+    }
+
+    /** The library refuses a transfer until the leader has applied its own first entry. It appends no other meanwhile. */
+    private boolean startElection(Leadership leadership, NodeAddress target) {
+        if (replica.hasStartedToServe()) {
+            return replica.node
+                    .transferLeadershipTo(Membership.toPeerId(target))
+                    .isOk();
+        }
+        if (!waitUntil(() -> leadership.getFollower(target).lagEntries() == 0, DRAIN_TIMEOUT)) {
+            return false;
+        }
+        TimeoutNowRequest request =
+                replica.node.createCampaignRequest(Membership.toPeerId(target), leadership.getTerm());
+        var _ = context.client().call(target, LibraryProtocol.TIMEOUT_NOW, request, ELECTION_TIMEOUT);
+        return true;
     }
 
     /** Polls {@code condition}, and returns whether it became true within {@code timeout}. */

@@ -44,6 +44,9 @@ public final class StateMachineDriver<A, R> extends StateMachineAdapter {
 
         boolean isLatestDownload(SnapshotReader checkpoint);
 
+        /** May block, to let other replicas go first. */
+        void awaitTurnToApply(long index);
+
         void onServingStart(long term);
 
         void onServingStop();
@@ -97,6 +100,7 @@ public final class StateMachineDriver<A, R> extends StateMachineAdapter {
             history.recordEntry(entries.getTerm(), entries.getIndex(), log::getEntryTerm);
             if (entries.getIndex() > lastIndex) {
                 lastIndex = entries.getIndex();
+                listener.awaitTurnToApply(lastIndex);
                 applyEntry(entries);
             }
             entries.next();

@@ -13,11 +13,23 @@ public final class ApplyMonitor {
     /** Written by the tick thread only. */
     private volatile int remainingHoldTicks;
 
+    private volatile int startingLeaderTicks;
+
     public boolean hasBacklog() {
         return remainingHoldTicks > 0;
     }
 
+    /** Notes, on each tick, a leader that cannot serve before it has applied the entries from before its start. */
+    public void recordStartingLeader() {
+        startingLeaderTicks = 2;
+    }
+
+    public boolean hasStartingLeader() {
+        return startingLeaderTicks > 0;
+    }
+
     public void onTick() {
+        startingLeaderTicks = Math.max(0, startingLeaderTicks - 1);
         remainingHoldTicks = Math.max(0, remainingHoldTicks - 1);
     }
 

@@ -168,12 +168,15 @@ class ConflictingHistoryTest {
         recoverAndAppend(first, "current");
         discardForFirst(second, DiscardSafeguard.KEEP_BACKUP).join();
         waitUntil("the backup", () -> second.group.findBackupEntry().isPresent());
-        Path backupFile = second.findFile("state.values");
+        Path backup = second.findFile("discarded")
+                .resolve("snapshot_"
+                        + second.group.findBackupEntry().orElseThrow().index());
+        assertThat(backup.resolve("state.values")).exists();
 
         cluster.changeReplicas(List.of(first, second));
 
         cluster.waitForValues("common", "current");
-        waitUntil("the deletion of the backup", () -> Files.notExists(backupFile));
+        waitUntil("the deletion of the backup", () -> Files.notExists(backup));
     }
 
     @Test

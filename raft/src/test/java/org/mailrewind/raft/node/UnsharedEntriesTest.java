@@ -5,6 +5,7 @@ import static org.mailrewind.raft.node.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +36,9 @@ class UnsharedEntriesTest {
             cluster.network.isolate(witness.address);
             long lastIndex = witness.group.getStatus().lastLogIndex();
             var _ = witness.propose("unshared");
-            return witness.group.getStatus().lastLogIndex() > lastIndex;
+            // A proposal that is appended late must not be repeated.
+            return LeaderHandOver.waitUntil(
+                    () -> witness.group.getStatus().lastLogIndex() > lastIndex, Duration.ofSeconds(5));
         });
         others = cluster.listOthers(witness);
     }
