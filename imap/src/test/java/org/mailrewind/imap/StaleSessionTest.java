@@ -75,9 +75,9 @@ class StaleSessionTest {
     @ValueSource(
             strings = {
                 "CUTOVER; NOOP; UID MOVE 1:3 Sent",
-                "CUTOVER; SELECT INBOX; UID MOVE 1:3 Sent",
-                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
-                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3"
+                "CUTOVER; SELECT INBOX; UID SEARCH ALL; UID MOVE 1:3 Sent",
+                "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3"
             })
     void rangeMovesNoUidThatTheViewLacks(String commands) throws IOException {
         assertThat(runAndListMessages(commands)).isEqualTo("Archive 2, Sent 1, Sent 3");
@@ -87,6 +87,10 @@ class StaleSessionTest {
     @ValueSource(
             strings = {
                 "CUTOVER; MOVE 1:3 Sent",
+                "CUTOVER; SELECT INBOX; UID MOVE 1:3 Sent",
+                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1 Sent; UID MOVE 2:3 Sent",
+                "CUTOVER; UID MOVE 1 Sent; UID MOVE 2:3 Sent",
                 "CUTOVER; SEARCH ALL; MOVE 1:* Sent",
                 "CUTOVER; COPY 1:3 Sent; STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
                 "CUTOVER; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
@@ -128,10 +132,10 @@ class StaleSessionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1 +FLAGS \\Deleted; UID STORE 2 +FLAGS \\Deleted;"
+                "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1 +FLAGS \\Deleted; UID STORE 2 +FLAGS \\Deleted;"
                         + " UID STORE 3 +FLAGS \\Deleted; EXPUNGE",
                 "CUTOVER; NOOP; UID COPY 1:* Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3",
-                "CUTOVER; OTHER SELECT INBOX; OTHER UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; OTHER SELECT INBOX; OTHER UID COPY 1:* Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
                 "CUTOVER; OTHER SELECT INBOX; OTHER MOVE 1:* Sent; STORE 1:3 FLAGS \\Deleted; CLOSE",
                 "CUTOVER; COPY 1,3 Sent; FETCH 1:3 BODY.PEEK[]; STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
                 "COPY 1:3 Sent; OTHER SELECT Sent; OTHER STORE 2 +FLAGS \\Deleted; OTHER EXPUNGE; CUTOVER;"
@@ -208,17 +212,15 @@ class StaleSessionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT INBOX; UID MOVE 1:3 Sent",
-                "SELECT INBOX; UID COPY 1:3 Sent; UID COPY 1:3 Drafts",
+                "NOOP; UID MOVE 1:3 Sent",
+                "NOOP; UID COPY 1:3 Sent; UID COPY 1:3 Drafts",
                 "SELECT INBOX; UID STORE 1:3 +FLAGS \\Deleted",
-                "SELECT INBOX; UID STORE 1:3 FLAGS Red",
+                "NOOP; UID STORE 1:3 FLAGS Red",
                 "SELECT INBOX; UID STORE 1:9 +FLAGS Red",
-                "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 2:3 Sent",
                 "SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1:3 Sent",
                 "SELECT INBOX; UID SEARCH ALL; UID STORE 1:3 +FLAGS Red",
                 "SELECT INBOX; UID MOVE 1:* Sent",
-                "SELECT INBOX; UID FETCH 1:* FLAGS; UID STORE 2:* +FLAGS Red",
-                "UID COPY 1 Sent; UID COPY 2:3 Sent"
+                "SELECT INBOX; UID FETCH 1:* FLAGS; UID STORE 2:* +FLAGS Red"
             })
     void followUpListsARetiredUidThatARangeMayHaveMeant(String commands) throws IOException {
         assertThat(runAndListMessages("CUTOVER; " + commands)).containsPattern("Archive 2(,|$)");
@@ -249,6 +251,47 @@ class StaleSessionTest {
         assertThat(readFollowUps()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "UID STORE 1:3 FLAGS Red | INBOX 1 Red, INBOX 3 Red, Archive 2 Red",
+                "UID SEARCH ALL; UID STORE 2:3 +FLAGS Red | INBOX 1, INBOX 3 Red, Archive 2 Red",
+                "UID MOVE 2 Archive; UID MOVE 1:3 Sent | Archive 2, Sent 1, Sent 3"
+            })
+    void rangeNamesARetiredUidOnlyIfItsClientIsBehind(String commands, String expectedMessages) throws IOException {
+        assertThat(runAndListMessages("CUTOVER; SELECT INBOX; " + commands)).isEqualTo(expectedMessages);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID MOVE 1:3 Sent", "UID COPY 1:3 Sent"})
+    void transferOfARangeWithAGapAndARetiredUidIsRefusedUntilTheFolderIsListed(String command) throws IOException {
+        runAndListMessages("UID MOVE 1 Drafts; CUTOVER");
+        client.run("SELECT INBOX");
+
+        assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(runAndListMessages("UID FETCH 1:* FLAGS; " + command)).endsWith("Archive 2, Sent 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SEARCH SUBJECT fourth | * SEARCH 4",
+                "SEARCH ALL | * SEARCH 1 2 3 4",
+                "UID SEARCH UID * | * SEARCH 4",
+                "UID FETCH * UID | * 4 FETCH (UID 4)",
+                "UID STORE 4:* +FLAGS \\Seen | * 4 FETCH (UID 4 FLAGS (\\Seen \\Recent))"
+            })
+    void commandReachesAMessageThatWasNotAnnounced(String command, String expectedResponse) throws IOException {
+        SERVER.deliver(address, "fourth");
+
+        assertThat(client.run(command))
+                .filteredOn(line -> line.contains("SEARCH") || line.contains("FETCH"))
+                .containsExactly(expectedResponse);
+    }
+
     @Test
     void sessionEndsOnceAnotherFolderHasTheSelectedName() throws IOException {
         other.run("CREATE Work");
@@ -264,7 +307,7 @@ class StaleSessionTest {
 
     @Test
     void followUpTakesOverTheFlagsOfTheOneThatItReplaces() throws IOException {
-        runAndListMessages("CUTOVER; SELECT INBOX; UID COPY 1:3 Drafts; SEARCH RETURN (SAVE) HEADER"
+        runAndListMessages("CUTOVER; NOOP; UID COPY 1:3 Drafts; SEARCH RETURN (SAVE) HEADER"
                 + " X-Mailrewind-Follow-Up yes; STORE $ +FLAGS (\\Seen \\Flagged); UID STORE 2 +FLAGS \\Deleted");
 
         client.run("EXAMINE INBOX");

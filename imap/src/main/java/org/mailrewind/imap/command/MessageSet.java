@@ -15,17 +15,22 @@ record MessageSet(SequenceSet set, boolean byUid) {
     }
 
     UidSet resolveForRead(Session session) {
-        return getCheckedView(session).resolveForRead(set, byUid);
+        FolderView view = getCheckedView(session);
+        if (byUid && set.hasLoneStar()) {
+            session.getSelectedFolder().pollNewMessages();
+        }
+        return view.resolveForRead(set, byUid);
     }
 
     WriteSet resolveForWrite(Session session) {
         FolderView view = getCheckedView(session);
-        if (byUid
-                && !set.hasStar()
-                && !set.ranges().startingAt(view.getUidNext()).isEmpty()) {
+        // A `*` that follows announced UIDs keeps its value: the client cannot mean mail that it does not know of.
+        boolean namesUnannouncedUids = set.hasStar()
+                ? !set.starBounds().isEmpty() && set.starBounds().getFirst(0) >= view.getUidNext()
+                : !set.ranges().startingAt(view.getUidNext()).isEmpty();
+        if (byUid && namesUnannouncedUids) {
             // The client may have learned these UIDs on another connection.
-            session.getMailbox().readBeforeWrite(session.getMailbox()::poll);
-            session.getSelectedFolder().announceNewMessages();
+            session.getMailbox().readBeforeWrite(session.getSelectedFolder()::pollNewMessages);
         }
         return new WriteSet(session, this);
     }

@@ -27,7 +27,8 @@ record SearchCommand(
         Set<ReturnOption> options,
         List<SearchKey> keys,
         boolean usesModseq,
-        boolean usesSequenceNumbers)
+        boolean usesSequenceNumbers,
+        boolean usesLastUid)
         implements Command {
     enum ReturnOption {
         MIN,
@@ -62,7 +63,13 @@ record SearchCommand(
             };
         }
         return new SearchCommand(
-                reader.getTag(), byUid, options, keys, parser.usesModseq(), parser.usesSequenceNumbers());
+                reader.getTag(),
+                byUid,
+                options,
+                keys,
+                parser.usesModseq(),
+                parser.usesSequenceNumbers(),
+                parser.usesLastUid());
     }
 
     @Override
@@ -75,8 +82,11 @@ record SearchCommand(
         if (usesModseq) {
             session.enable(Extension.CONDSTORE);
         }
+        if (usesLastUid && !usesSequenceNumbers) {
+            session.getSelectedFolder().pollNewMessages();
+        }
         FolderView view = session.getSelectedFolder().getView();
-        FolderSearch search = new FolderSearch(session, keys, byUid, usesModseq);
+        FolderSearch search = new FolderSearch(session, keys, usesModseq);
         clearSavedResult(session, options);
         boolean returnsAll = options.isEmpty() || options.contains(ReturnOption.ALL);
         boolean returnsBound = options.contains(ReturnOption.MIN) || options.contains(ReturnOption.MAX);

@@ -6,13 +6,14 @@ import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PendingMoves;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
+import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.SequenceSet;
 import org.mailrewind.model.FeatureLevel;
 
 /**
  * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/design/undo-rules.md, "Clients that are
- * behind"). Clients write {@code 1:3} for the UIDs 1 and 3 once they know that 2 is gone, so a range normally names only
- * the UIDs that the view holds.
+ * behind"). Clients write {@code 1:3} for the UIDs 1 and 3 once they know that 2 is gone, so a range names a UID
+ * that the view lacks only if the client is behind.
  */
 final class WriteSet {
     private final SelectedFolder folder;
@@ -42,19 +43,27 @@ final class WriteSet {
         namedUids = view.resolveForWrite(messages.set(), messages.byUid());
     }
 
-    /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
+    /** For a change of flags other than \Deleted. The shard judges the unlisted ranges, which saves a read. */
     Selection selectWithUnlistedRanges() {
-        return createSelection(namedUids)
-                .setUnlistedRanges(view.findUnlistedRanges(getUidRanges()).toProto())
+        UidSet unlistedRanges = view.findUnlistedRanges(getUidRanges());
+        UidSet queuedUids =
+                findQueuedUids(getUidRanges().subtract(unlistedRanges)).forwarded();
+        return createSelection(namedUids.union(queuedUids))
+                .setUnlistedRanges(unlistedRanges.toProto())
                 .build();
     }
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
     Selection selectForTransfer(boolean isMove) {
-        UidSet uids = (isMove ? namedUids : addMovedUids().union(findMarkedUids())).union(findQueuedUids());
+        QueuedUids queuedUids = findQueuedUids(getUidRanges());
+        UidSet uids = (isMove ? namedUids : addMovedUids().union(findMarkedUids())).union(queuedUids.forwarded());
         if (!isMove && moves.hasForwardedCopy(view.getFolderId())) {
             // The reply to the first of several queued COPY commands reports the expunges of them all.
             uids = uids.union(view.findUnreadExpunges(getUidRanges()));
+        }
+        if (!queuedUids.ambiguous().subtract(uids).isEmpty()) {
+            throw ImapException.no("[EXPUNGEISSUED] A repair has moved messages of a UID range out of this folder;"
+                    + " fetch the folder's UIDs, or name single UIDs");
         }
         return createSelection(uids, messages.set())
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
@@ -62,25 +71,27 @@ final class WriteSet {
     }
 
     /**
-     * Returns the retired UIDs of the ranges that were built before a cutover. Such a range begins or ends with a retired
-     * UID, which a client that knows it to be gone would not write, and each of its UIDs exists or is forwarded.
+     * @param forwarded the retired UIDs that the client means
+     * @param ambiguous those that it may mean, in a range that also spans a UID without a message
      */
-    private UidSet findQueuedUids() {
-        UidSet ranges = FolderView.findRangesWithBound(
-                view.findUnlistedRanges(getUidRanges()), uid -> uid < view.getUidNext() && !view.contains(uid));
-        if (ranges.isEmpty() || !canListRetiredUids) {
-            return UidSet.EMPTY;
+    private record QueuedUids(UidSet forwarded, UidSet ambiguous) {}
+
+    /**
+     * Finds the retired UIDs of those of {@code ranges} that may have been built before a cutover. The client means them
+     * if each UID of the range exists or is forwarded, and it cannot know that they are gone or has used one as a bound.
+     */
+    private QueuedUids findQueuedUids(UidSet ranges) {
+        UidSet candidates = canListRetiredUids ? view.findRangesOfClientBehind(ranges) : UidSet.EMPTY;
+        if (candidates.isEmpty()) {
+            return new QueuedUids(UidSet.EMPTY, UidSet.EMPTY);
         }
-        UidSet absentUids = ranges.subtract(view.intersect(ranges));
-        UidSet forwardedUids = folder.findForwardedUids(absentUids);
-        UidSet missingUids = absentUids.subtract(forwardedUids);
-        UidSet.Builder gaplessRanges = new UidSet.Builder();
-        for (int i = 0; i < ranges.getRangeCount(); i++) {
-            if (missingUids.between(ranges.getFirst(i), ranges.getLast(i)).isEmpty()) {
-                gaplessRanges.addRange(ranges.getFirst(i), ranges.getLast(i));
-            }
-        }
-        return forwardedUids.intersect(gaplessRanges.build());
+        UidSet absentUids = candidates.subtract(view.intersect(candidates));
+        UidSet retiredUids = folder.findForwardedUids(absentUids);
+        UidSet gaps = absentUids.subtract(retiredUids);
+        UidSet gaplessRanges = FolderView.filterRanges(
+                candidates, (first, last) -> gaps.between(first, last).isEmpty());
+        return new QueuedUids(
+                retiredUids.intersect(gaplessRanges), view.removeKnownAbsentUids(retiredUids.subtract(gaplessRanges)));
     }
 
     /** For adding \Deleted. */
@@ -99,7 +110,10 @@ final class WriteSet {
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion() {
-        return createSelection(namedUids.union(findMarkedUids())).build();
+        return createSelection(namedUids
+                        .union(findMarkedUids())
+                        .union(findQueuedUids(getUidRanges()).forwarded()))
+                .build();
     }
 
     Selection selectForExpunge() {
@@ -121,6 +135,7 @@ final class WriteSet {
     void endMoves(UidSet uids) {
         moves.removeUids(view.getFolderId(), uids);
         folder.getUidsMarkedDeleted().removeAll(uids);
+        view.markKnownAbsent(uids.intersect(writtenUids));
     }
 
     /**

@@ -15,7 +15,6 @@ import org.mailrewind.client.proto.FetchMessages;
 import org.mailrewind.client.proto.FindMessages;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.imap.fetch.EmailReader;
-import org.mailrewind.imap.session.FolderView;
 import org.mailrewind.imap.session.PageMemory;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
@@ -34,7 +33,6 @@ public final class FolderSearch {
 
     private final Session session;
     private final SelectedFolder folder;
-    private final boolean includeNewMessages;
     private final boolean tracksModseqs;
     private final List<Pass> passes = new ArrayList<>();
     private final Long2LongMap modseqsByUid = new Long2LongOpenHashMap();
@@ -44,20 +42,17 @@ public final class FolderSearch {
     private final List<SearchKey> contentKeys = new ArrayList<>();
 
     /** The UIDs that the search's top-level sets leave. */
-    private UidSet searchedUids;
+    private UidSet searchedUids = UidSet.ALL;
 
     private UidSet candidates = UidSet.EMPTY;
 
     private record Pass(FetchMessages request, Predicate<EmailReader> test) {}
 
     /** Resolves the sets in {@code keys} against the view as the client knew it when it sent them. */
-    public FolderSearch(Session session, List<SearchKey> keys, boolean includeNewMessages, boolean tracksModseqs) {
+    public FolderSearch(Session session, List<SearchKey> keys, boolean tracksModseqs) {
         this.session = session;
         this.folder = session.getSelectedFolder();
-        this.includeNewMessages = includeNewMessages;
         this.tracksModseqs = tracksModseqs;
-        FolderView view = folder.getView();
-        searchedUids = includeNewMessages ? UidSet.ALL : UidSet.ofRange(1, view.getUidNext() - 1);
         keys.forEach(this::addKey);
         if (!metadataKeys.isEmpty() || (tracksModseqs && contentKeys.isEmpty())) {
             addPass(new SearchKey.And(metadataKeys));
@@ -93,9 +88,7 @@ public final class FolderSearch {
                 session.getResources().getPages().holdPage(pass.request(), page, lastPage);
                 // The search permits pace a search, and waiting for one must not delay fetches.
                 session.getResources().getPages().markResponseConsumed();
-                if (includeNewMessages) {
-                    folder.announceNewMessages();
-                }
+                folder.announceNewMessages();
                 page.stream()
                         .filter(message -> evaluate(pass, message))
                         .forEach(message -> matches.add(SelectedFolder.getUid(message)));
@@ -113,9 +106,7 @@ public final class FolderSearch {
             }
             unshownUids.addAll(UidSet.fromProto(page.getUnshown()));
         });
-        if (includeNewMessages) {
-            folder.announceNewMessages();
-        }
+        folder.announceNewMessages();
         candidates = folder.getView().intersect(matches.build());
     }
 

@@ -32,6 +32,7 @@ public final class SearchKeyParser {
     private int keyCount;
     private boolean usesModseq;
     private boolean usesSequenceNumbers;
+    private boolean usesLastUid;
     private boolean hasInvalidText;
 
     public SearchKeyParser(CommandReader reader, Charset charset) {
@@ -54,6 +55,11 @@ public final class SearchKeyParser {
 
     public boolean usesSequenceNumbers() {
         return usesSequenceNumbers;
+    }
+
+    /** Whether a UID key has a lone {@code *}. */
+    public boolean usesLastUid() {
+        return usesLastUid;
     }
 
     /** Whether a text is not valid in the charset. With replacement characters it would match other texts. */
@@ -99,7 +105,11 @@ public final class SearchKeyParser {
             throw ImapException.bad("Search key " + name + " is unknown or lacks its argument");
         }
         return switch (name) {
-            case "UID" -> new SearchKey.InSet(SequenceSet.parse(reader), true);
+            case "UID" -> {
+                SequenceSet uids = SequenceSet.parse(reader);
+                usesLastUid |= uids.hasLoneStar();
+                yield new SearchKey.InSet(uids, true);
+            }
             case "KEYWORD" -> matchKeyword(reader.readAtom());
             case "UNKEYWORD" -> new SearchKey.Not(matchKeyword(reader.readAtom()));
             case "LARGER" -> matchSize(reader.readNumber(0, Long.MAX_VALUE), 1);

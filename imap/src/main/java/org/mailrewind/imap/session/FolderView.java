@@ -1,6 +1,5 @@
 package org.mailrewind.imap.session;
 
-import java.util.function.LongPredicate;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.ImapException;
@@ -16,7 +15,7 @@ public final class FolderView {
     private final UidBitmap recentUids = new UidBitmap();
     /** Keeps expunged UIDs, so that {@code $} is the same set in each command of a move. */
     private final UidBitmap savedResult = new UidBitmap();
-    /** The UIDs whose expunge has been reported. */
+    /** The UIDs whose expunge has been reported, and the retired ones that the session has moved or expunged. */
     private final UidBitmap expungedUids = new UidBitmap();
     /** Messages with this UID or a higher one have not been announced. */
     private long uidNext;
@@ -126,20 +125,39 @@ public final class FolderView {
         return set.hasSavedResult() ? result.union(savedResult.toUidSet()) : result;
     }
 
+    /** Records that the client has itself moved or expunged those of {@code candidates} that the view lacks. */
+    public void markKnownAbsent(UidSet candidates) {
+        UidSet announcedUids = candidates.between(1, uidNext - 1);
+        expungedUids.addAll(announcedUids.subtract(uids.intersect(announcedUids)));
+    }
+
+    /** Returns those of {@code absentUids} that the client cannot know to be gone. */
+    public UidSet removeKnownAbsentUids(UidSet absentUids) {
+        return absentUids.subtract(listedRange).subtract(expungedUids.intersect(absentUids));
+    }
+
     /** Returns those of {@code ranges} that have UIDs outside the view, none of which the client can know to be gone. */
     public UidSet findUnlistedRanges(UidSet ranges) {
         UidSet absentUids = ranges.subtract(uids.intersect(ranges));
-        UidSet knownAbsentUids = absentUids.intersect(listedRange).union(expungedUids.intersect(absentUids));
-        UidSet.Builder result = new UidSet.Builder();
-        for (int i = 0; i < ranges.getRangeCount(); i++) {
-            long first = ranges.getFirst(i);
-            long last = ranges.getLast(i);
-            if (!absentUids.between(first, last).isEmpty()
-                    && knownAbsentUids.between(first, last).isEmpty()) {
-                result.addRange(first, last);
-            }
-        }
-        return result.build();
+        UidSet knownAbsentUids = absentUids.subtract(removeKnownAbsentUids(absentUids));
+        return filterRanges(
+                ranges,
+                (first, last) -> !absentUids.between(first, last).isEmpty()
+                        && knownAbsentUids.between(first, last).isEmpty());
+    }
+
+    /**
+     * Returns those of {@code ranges} that span a UID which the client cannot know to be gone, or have an absent one as a
+     * bound. UID 1 as a lower bound, and an upper bound that was never assigned, only stand for an end of the folder.
+     */
+    public UidSet findRangesOfClientBehind(UidSet ranges) {
+        UidSet unknownUids = removeKnownAbsentUids(ranges.subtract(uids.intersect(ranges)));
+        return filterRanges(
+                ranges,
+                (first, last) -> last < uidNext
+                        && (!unknownUids.between(first, last).isEmpty()
+                                || (first > 1 && !uids.contains(first))
+                                || !uids.contains(last)));
     }
 
     /**
@@ -152,17 +170,15 @@ public final class FolderView {
         if (!set.starBounds().isEmpty() && set.starBounds().getFirst(0) < uidNext) {
             long first = set.starBounds().getFirst(0);
             UidSet starRange = UidSet.ofRange(first, uidNext - 1);
-            ranges = ranges.union(
-                    first > 1 && !uids.contains(first)
-                            ? starRange
-                            : starRange.subtract(listedRange).subtract(expungedUids.intersect(starRange)));
+            ranges = ranges.union(first > 1 && !uids.contains(first) ? starRange : removeKnownAbsentUids(starRange));
         }
         return ranges.subtract(uids.intersect(ranges));
     }
 
     /** Returns the reported expunges in those of {@code ranges} that begin or end with one, which the client has not read. */
     public UidSet findUnreadExpunges(UidSet ranges) {
-        return expungedUids.intersect(findRangesWithBound(ranges, expungedUids::contains));
+        return expungedUids.intersect(
+                filterRanges(ranges, (first, last) -> expungedUids.contains(first) || expungedUids.contains(last)));
     }
 
     /** Returns the UIDs whose presence or absence follows from those of the messages with the numbers {@code set}. */
@@ -191,11 +207,14 @@ public final class FolderView {
         expungedUids.addAll(removed);
     }
 
-    /** Returns those of {@code ranges} whose first or last UID satisfies {@code boundTest}. */
-    public static UidSet findRangesWithBound(UidSet ranges, LongPredicate boundTest) {
+    public interface RangePredicate {
+        boolean test(long first, long last);
+    }
+
+    public static UidSet filterRanges(UidSet ranges, RangePredicate predicate) {
         UidSet.Builder result = new UidSet.Builder();
         for (int i = 0; i < ranges.getRangeCount(); i++) {
-            if (boundTest.test(ranges.getFirst(i)) || boundTest.test(ranges.getLast(i))) {
+            if (predicate.test(ranges.getFirst(i), ranges.getLast(i))) {
                 result.addRange(ranges.getFirst(i), ranges.getLast(i));
             }
         }

@@ -232,7 +232,7 @@ public final class MailboxAccess {
         return findFolderStatus(name).orElseThrow(() -> ImapException.no("[NONEXISTENT] No such folder"));
     }
 
-    Optional<FolderStatus> findFolderStatus(String name) {
+    public Optional<FolderStatus> findFolderStatus(String name) {
         FolderList list = read(MailboxRequest.newBuilder()
                         .setListFolders(ListFolders.newBuilder().setName(name)))
                 .getFolderList();

@@ -262,6 +262,12 @@ public final class SelectedFolder {
         writer.write("* OK [HIGHESTMODSEQ ").write(reportedModseq).writeLine("] Highest");
     }
 
+    /** Announces every message that was acknowledged before this call. */
+    public void pollNewMessages() {
+        session.getMailbox().poll();
+        announceNewMessages();
+    }
+
     /** Gives sequence numbers to the new messages. EXISTS carries no UID, so it raises no shown level. */
     public void announceNewMessages() {
         UidSet added = pending.isComplete() ? pending.takeAddedUids() : UidSet.EMPTY;
@@ -363,13 +369,16 @@ public final class SelectedFolder {
     public UidSet findForwardedUids(UidSet uids) {
         UidSet.Builder forwarded = new UidSet.Builder();
         Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId());
-        readPages(
-                uids,
-                batch -> MailboxRequest.newBuilder().setListRetiredUids(selection.setUids(batch)),
-                (response, rest) -> {
-                    response.getRetiredUids().getUidsList().forEach(uid -> forwarded.add(Integer.toUnsignedLong(uid)));
-                    return rest;
-                });
+        session.getMailbox()
+                .readBeforeWrite(() -> readPages(
+                        uids,
+                        batch -> MailboxRequest.newBuilder().setListRetiredUids(selection.setUids(batch)),
+                        (response, rest) -> {
+                            response.getRetiredUids()
+                                    .getUidsList()
+                                    .forEach(uid -> forwarded.add(Integer.toUnsignedLong(uid)));
+                            return rest;
+                        }));
         return forwarded.build();
     }
 

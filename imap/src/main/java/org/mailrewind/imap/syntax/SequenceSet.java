@@ -46,6 +46,11 @@ public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, bool
         return new SequenceSet(merge(singles), merge(ranges), merge(starBounds), hasStar, hasSavedResult);
     }
 
+    /** Returns whether {@code *} occurs, but in no range with a number. */
+    public boolean hasLoneStar() {
+        return hasStar && starBounds.isEmpty();
+    }
+
     public SequenceSet withoutSavedResult() {
         return new SequenceSet(singles, ranges, starBounds, hasStar, false);
     }
