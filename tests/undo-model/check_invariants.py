@@ -12,8 +12,8 @@ from multiprocessing import Pool
 from typing import Callable
 
 from mailbox_driver import Driver, Selection, list_contents
-from mailbox_model import (DELETED, DISPOSAL_FOLDERS, FLAGGED, INBOX, JUNK, PERMANENT_FOLDERS, REMOVALS, SEEN, Kind, Mailbox, Repair,
-                           Rule, Script, Target)
+from mailbox_model import (DELETED, DISPOSAL_FOLDERS, FLAGGED, INBOX, JUNK, PERMANENT_FOLDERS, REMOVALS, SEEN, Kind, Mailbox, MessageId,
+                           Repair, Rule, Script, Target)
 from test_examples import ALL_CASES, run_steps
 
 USER_FOLDERS = ("Work", "Old", "Bin")
@@ -46,18 +46,10 @@ def list_content_ids(mailbox: Mailbox) -> set[int]:
     return {message.content for _, _, message in list_contents(mailbox)}
 
 
-def list_revoked_family_ids(mailbox: Mailbox) -> set[int]:
-    return {family_id for family_id, _ in list_revoked_imports(mailbox)}
-
-
-def list_revoked_content_ids(mailbox: Mailbox) -> set[int]:
-    return {content_id for _, content_id in list_revoked_imports(mailbox)}
-
-
-def list_revoked_imports(mailbox: Mailbox) -> list[tuple[int, int]]:
-    """Returns the family id and content id of each import that rule 13 revokes, also into a family that had no live message."""
-    verbs = (mailbox.history[position].verb for position, _ in mailbox.find_revoked_ids())
-    return [(family_id, message.content) for verb in verbs if verb.is_import for family_id, message in verb.created]
+def list_unrevoked_content_ids(mailbox: Mailbox, messages: set[tuple[MessageId, int]]) -> set[int]:
+    """`messages` are pairs of a message id and its content id. Rule 13 exempts only the revoked messages from the invariants."""
+    revoked_ids = mailbox.find_revoked_ids()
+    return {content_id for message_id, content_id in messages if message_id not in revoked_ids}
 
 
 def get_state(mailbox: Mailbox) -> object:
@@ -214,9 +206,11 @@ def check_any_undo(driver: RandomDriver) -> None:
         live_maximum = max(max(record.get_family(family_id).count_messages().values(), default=1) for record in before.history)
         counts = Counter((message.folder, message.content) for message in family.messages.values() if DELETED not in message.flags)
         require_invariant(max(counts.values(), default=0) <= live_maximum, "no new duplicates")
-    seen_ids = {item.family_id for record in before.history for item in record.verb.named if record.verb.actor == "owner"}
-    deleted_ids = {item.family_id for record in before.history for item in record.verb.named if record.verb.is_deletion()}
-    require_invariant(seen_ids - deleted_ids - list_revoked_family_ids(after) <= list_family_ids(after), "seen mail that nobody deleted is not lost")
+    revoked_ids = after.find_revoked_ids()
+    namings = [(record.verb, item) for record in before.history for item in record.verb.named if item.message_id not in revoked_ids]
+    seen_ids = {item.family_id for verb, item in namings if verb.actor == "owner"}
+    deleted_ids = {item.family_id for verb, item in namings if verb.is_deletion()}
+    require_invariant(seen_ids - deleted_ids <= list_family_ids(after), "seen mail that nobody deleted is not lost")
     repeated = after.create_copy()
     repeated.run_undo(driver.create_repair(repair.site_filter, repair.cancelled_actor, repair.reverted_undo, repair.positions), full_replay_start=1)
     require_invariant(get_state(repeated) == get_state(after), "full replay of a repeated undo changes nothing")
@@ -233,10 +227,10 @@ def check_listed_mail(driver: RandomDriver) -> None:
     driver.actor = "owner"
     for folder in sorted(driver.get_folders()):
         driver.execute_command(Kind.FETCH, driver.select_messages(folder))
-    content_ids = list_content_ids(driver.mailbox)
+    listed = {(message_id, message.content) for _, message_id, message in list_contents(driver.mailbox)}
     for _ in range(2):
         driver.commit_repair(driver.draw_repair())
-        require_invariant(content_ids - list_revoked_content_ids(driver.mailbox) <= list_content_ids(driver.mailbox), "listed mail is not lost")
+        require_invariant(list_unrevoked_content_ids(driver.mailbox, listed) <= list_content_ids(driver.mailbox), "listed mail is not lost")
 
 
 def check_shown_bytes(driver: RandomDriver) -> None:
@@ -249,7 +243,7 @@ def check_shown_bytes(driver: RandomDriver) -> None:
             shown = {(item.message_id, item.content) for record in driver.mailbox.history for item in record.verb.named
                      if (record.verb.kind is Kind.FETCH or record.verb.actor == "owner") and item.message_id in before.families[item.family_id].messages}
             driver.commit_repair(driver.draw_repair())
-            require_invariant({content for _, content in shown} - list_revoked_content_ids(driver.mailbox) <= list_content_ids(driver.mailbox)
+            require_invariant(list_unrevoked_content_ids(driver.mailbox, shown) <= list_content_ids(driver.mailbox)
                               | list_deleted_content_ids(driver.mailbox), "shown bytes are not lost")
         elif value < 0.5 and (named := driver.draw_selection(ALL_FOLDERS)):
             driver.actor = driver.random.choice(("owner", "X"))
@@ -273,8 +267,9 @@ def check_remaining_message(driver: RandomDriver) -> None:
     for item in driver.draw_selection(ALL_FOLDERS)[:1]:
         if len(driver.mailbox.history[-1].families[item.family_id].messages) > 1:
             driver.delete_messages((item,))
+            remaining_ids = set(driver.mailbox.history[-1].families[item.family_id].messages)
             driver.commit_repair(driver.draw_repair())
-            require_invariant(item.family_id in list_family_ids(driver.mailbox) | list_revoked_family_ids(driver.mailbox),
+            require_invariant(item.family_id in list_family_ids(driver.mailbox) or remaining_ids <= driver.mailbox.find_revoked_ids(),
                               "deleting one of two messages does not lose the email")
 
 
