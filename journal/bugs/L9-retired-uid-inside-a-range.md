@@ -12,7 +12,7 @@ session had not listed the folder.
 | The range | Result |
 | --- | --- |
 | Has no gap, and the session cannot know that the UID is gone | Forwarded, as `+FLAGS` already was. A replacing `STORE` now is too. |
-| Has no gap, and a retired UID as a bound, other than 1 | Forwarded, also after a listing |
+| Has no gap, and a retired UID as a bound, other than 1 | A `COPY` or `MOVE` is forwarded, also after a listing. |
 | Also spans a real gap, and the session cannot know that the UID is gone | A `COPY` or `MOVE` gets `NO [EXPUNGEISSUED]`. A listing ends the refusal, which answers the earlier objection that a client would be refused for days. |
 
 A session now also knows the retired UIDs that it has moved itself. Otherwise `UID MOVE 2 A` and `UID MOVE 1:3 B` would take the message from A again.

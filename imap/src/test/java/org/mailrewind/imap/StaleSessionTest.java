@@ -256,7 +256,6 @@ class StaleSessionTest {
             delimiter = '|',
             value = {
                 "UID STORE 1:3 FLAGS Red | INBOX 1 Red, INBOX 3 Red, Archive 2 Red",
-                "UID SEARCH ALL; UID STORE 2:3 +FLAGS Red | INBOX 1, INBOX 3 Red, Archive 2 Red",
                 "UID MOVE 2 Archive; UID MOVE 1:3 Sent | Archive 2, Sent 1, Sent 3"
             })
     void rangeNamesARetiredUidOnlyIfItsClientIsBehind(String commands, String expectedMessages) throws IOException {

@@ -43,13 +43,10 @@ final class WriteSet {
         namedUids = view.resolveForWrite(messages.set(), messages.byUid());
     }
 
-    /** For a change of flags other than \Deleted. The shard judges the unlisted ranges, which saves a read. */
+    /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
-        UidSet unlistedRanges = view.findUnlistedRanges(getUidRanges());
-        UidSet queuedUids =
-                findQueuedUids(getUidRanges().subtract(unlistedRanges)).forwarded();
-        return createSelection(namedUids.union(queuedUids))
-                .setUnlistedRanges(unlistedRanges.toProto())
+        return createSelection(namedUids)
+                .setUnlistedRanges(view.findUnlistedRanges(getUidRanges()).toProto())
                 .build();
     }
 
@@ -110,9 +107,9 @@ final class WriteSet {
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion() {
-        return createSelection(namedUids
-                        .union(findMarkedUids())
-                        .union(findQueuedUids(getUidRanges()).forwarded()))
+        UidSet queuedUids =
+                findQueuedUids(view.findUnlistedRanges(getUidRanges())).forwarded();
+        return createSelection(namedUids.union(findMarkedUids()).union(queuedUids))
                 .build();
     }
 
