@@ -12,11 +12,9 @@ package.path = debug.getinfo(1, 'S').source:match('^@(.-)[^/]*$') .. '?.lua;' ..
 
 local configuration = require 'mailrewind.configuration'
 local encryption = require 'mailrewind.encryption'
+local learning = require 'mailrewind.learning'
 local record = require 'mailrewind.record'
 local rescore = require 'mailrewind.rescore'
-
--- rspamd keeps a pointer to this string, and quotes it in its log.
-local MISSING_CLASSIFIER = 'none (a Mailrewind rescan must not learn)'
 
 -- Replaces a method of all tasks with `wrapper`, whose first argument is the original method.
 local function wrap_method(task, name, wrapper)
@@ -30,7 +28,11 @@ end
 local function wrap_task_methods(first_task)
   wrap_method(first_task, 'set_milter_reply', record.record_header_changes)
   wrap_method(first_task, 'set_rmilter_reply', record.record_header_changes)
-  for _, name in ipairs({ 'adjust_result', 'remove_result', 'set_metric_score' }) do
+  for _, name in ipairs({
+    'adjust_result', 'remove_result', 'set_metric_score',
+    -- A rescore would write the header fields for the request's envelope, which these replace.
+    'set_from_ip', 'set_recipients', 'set_user',
+  }) do
     wrap_method(first_task, name, record.record_result_change)
   end
   -- No callback runs after the setting want_spam, or after the flag skip.
@@ -55,17 +57,16 @@ local function wrap_task_methods(first_task)
   end)
 end
 
-local function is_rescan(task)
-  return task:get_request_header('X-Mailrewind-Rescan') ~= nil
-end
-
 local function start_rescan(task)
   -- The controller would fail the scan that `learn` prepares. Mailrewind refuses its unmarked reply instead.
   if task:get_worker():get_name() == 'controller' then
     return
   end
-  -- A learning request displaces autolearning, whatever the classifiers' settings, and then finds nothing to train.
-  task:learn(true, MISSING_CLASSIFIER)
+  local refusal = learning.prevent_learning(task)
+  if refusal then
+    task:append_message(refusal, 'mailrewind_refusal')
+    task:set_flag('skip')
+  end
   task:append_message(configuration.spam_field_name, 'mailrewind_spam_field')
   if encryption.has_key then
     task:append_message(encryption.encrypt_bytes('key check', 0), 'mailrewind_key_check')
@@ -73,7 +74,7 @@ local function start_rescan(task)
 end
 
 local function start_recording(task)
-  if not is_rescan(task) then
+  if not learning.is_rescan(task) then
     record.start_recording(task)
   end
 end
@@ -87,7 +88,7 @@ local function start_scan(task)
   end
   -- Otherwise rspamd skips the remaining checks once the score exceeds the highest action's threshold.
   task:set_flag('pass_all')
-  if is_rescan(task) then
+  if learning.is_rescan(task) then
     start_rescan(task)
   end
 end

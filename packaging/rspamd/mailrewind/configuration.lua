@@ -29,6 +29,13 @@ function configuration.get_weight(name)
   return definition and definition.score or 0
 end
 
+local load_callbacks = {}
+
+-- Runs `callback` once the values above are set. rspamd does not order its own callbacks.
+function configuration.add_on_load(callback)
+  table.insert(load_callbacks, callback)
+end
+
 rspamd_config:add_on_load(function(config)
   configuration.write_milter_fields = config:get_symbol_callback('MILTER_HEADERS')
   for _, section in ipairs({ 'actions', 'metric', 'options' }) do
@@ -42,6 +49,9 @@ rspamd_config:add_on_load(function(config)
     if not composites[name] and not name:find('^MAILREWIND_') and config:get_symbol_callback(name) then
       table.insert(configuration.check_names, name)
     end
+  end
+  for _, callback in ipairs(load_callbacks) do
+    callback()
   end
 end)
 

@@ -3,7 +3,7 @@
 -- The field numbers of the protobuf message ScanRecord.
 local RECORD_FIELDS = {
   request_headers = 1, scan_time = 2, content_digest = 3, field_hashes = 4, removed_fields = 5, changed_field_names = 6,
-  symbols = 7, retained_field_names = 8,
+  symbols = 7, retained_field_names = 8, rules_digest = 9,
 }
 
 -- Those of RescoreResult.

@@ -6,6 +6,7 @@ local rspamd_util = require 'rspamd_util'
 local configuration = require 'mailrewind.configuration'
 local encryption = require 'mailrewind.encryption'
 local protobuf = require 'mailrewind.protobuf'
+local rules = require 'mailrewind.rules'
 local symbol_format = require 'mailrewind.symbols'
 
 local FIELD_NAME = 'X-Mailrewind-Scan'
@@ -93,6 +94,7 @@ local function finish_recording(task)
     changed_field_names = changed_names,
     symbols = { symbol_format.format_symbols(task, recording) },
     retained_field_names = retained_names,
+    rules_digest = { recording.rules_digest },
   })
   local compressed = tostring(rspamd_util.gzip_compress(record))
   if #record > MAX_RECORD_BYTES or #compressed > MAX_COMPRESSED_BYTES then
@@ -166,7 +168,7 @@ local function start_recording(task)
     local symbols = {}
     task:cache_set(RECORDING_CACHE_KEY, {
       request_headers = list_request_headers(task), is_removed_by_name = {}, is_retained_by_name = {},
-      symbols = symbols,
+      symbols = symbols, rules_digest = rules.compute_digest(),
     })
     symbol_format.record_symbols(task, symbols)
   end

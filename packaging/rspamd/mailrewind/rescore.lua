@@ -5,6 +5,7 @@ local rspamd_ip = require 'rspamd_ip'
 local rspamd_util = require 'rspamd_util'
 local configuration = require 'mailrewind.configuration'
 local protobuf = require 'mailrewind.protobuf'
+local rules = require 'mailrewind.rules'
 local symbol_format = require 'mailrewind.symbols'
 
 local RESCORE_CACHE_KEY = 'mailrewind_rescore'
@@ -31,8 +32,8 @@ local function start_rescore(task)
       late_symbols = late_symbols,
     }
     task:add_named_result(email.result_name, return_nil)
-    email.is_scorable =
-        symbol_format.insert_symbols(task, email.result_name, early_symbols, batch.weights_by_name)
+    email.is_scorable = (record[protobuf.RECORD_FIELDS.rules_digest] or {})[1] == rules.compute_digest()
+        and symbol_format.insert_symbols(task, email.result_name, early_symbols, batch.weights_by_name)
     batch[index] = email
   end
   task:cache_set(RESCORE_CACHE_KEY, batch)

@@ -16,10 +16,19 @@ local UNCLIPPED_RESULT = 'mailrewind_unclipped'
 local OFFSET_SYMBOL = 'MAILREWIND_OFFSET'
 local OFFSET_WEIGHT = -1e6
 
+-- The symbols of the groups with a `min_score`, which OFFSET_SYMBOL would exhaust. An email with one is scanned.
+local has_minimum_by_name = {}
+
 rspamd_config:add_on_load(function(config)
   local group_names = {}
-  for name in pairs(config:get_groups()) do
-    group_names[#group_names + 1] = name
+  for group_name, group in pairs(config:get_groups(true)) do
+    if (group.min_score or 0) < 0 then
+      for _, name in ipairs(config:get_group_symbols(group_name)) do
+        has_minimum_by_name[name] = true
+      end
+    else
+      group_names[#group_names + 1] = group_name
+    end
   end
   config:set_metric_symbol({ name = OFFSET_SYMBOL, score = OFFSET_WEIGHT, groups = group_names })
 end)
@@ -63,7 +72,7 @@ local function format_symbols(task, recording)
     local values = {}
     if symbol.name then
       local weight = configuration.get_weight(symbol.name)
-      if not symbol.score or (weight == 0 and symbol.score ~= 0) then
+      if not symbol.score or has_minimum_by_name[symbol.name] or (weight == 0 and symbol.score ~= 0) then
         return nil
       end
       update_options(task, symbol)
@@ -99,7 +108,7 @@ local function insert_symbols(task, result_name, text, weights_by_name)
   for name, multiplier, option_text in text:gmatch('([^\31]+)\31([^\30\31]+)([^\30]*)\30') do
     local weight = weights_by_name[name] or configuration.get_weight(name)
     weights_by_name[name] = weight
-    if multiplier == UNKNOWN_MULTIPLIER and weight ~= 0 then
+    if (multiplier == UNKNOWN_MULTIPLIER and weight ~= 0) or has_minimum_by_name[name] then
       return false
     end
     local options = {}

@@ -3,6 +3,7 @@
 -- luacheck: read globals rspamd_config rspamd_paths
 
 local rspamd_hash = require 'rspamd_cryptobox_hash'
+local rspamd_util = require 'rspamd_util'
 
 local function append_line(task, values)
   local file = assert(io.open(rspamd_paths.LOCAL_CONFDIR .. '/scans.txt', 'a'))
@@ -50,7 +51,9 @@ rspamd_config:register_symbol({
   type = 'prefilter',
   score = 10,
   callback = function(task)
-    return task:get_subject() == (rspamd_config:get_module_opt('blocklist', 'subject') or 'Blocklisted')
+    -- The file stands for remote data, whose change no configuration shows.
+    return task:get_subject() == 'Blocklisted'
+      and not rspamd_util.file_exists(rspamd_paths.LOCAL_CONFDIR .. '/delisted')
   end,
 })
 

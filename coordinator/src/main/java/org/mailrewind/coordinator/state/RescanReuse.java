@@ -3,7 +3,10 @@ package org.mailrewind.coordinator.state;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 
-/** Decides whether a revised repair keeps the scanner's logged answers. */
+/**
+ * Decides whether a revised repair that was logged at feature level 4 kept the scanner's answers. Later levels always scan
+ * anew, because nothing shows whether the scanner has changed.
+ */
 final class RescanReuse {
     private RescanReuse() {}
 

@@ -449,10 +449,11 @@ final class UndoCommands {
                         .orElse(0)
                 : previousRevision;
         long revision = States.getNextNumber(state, lastRevision);
-        long rescanId =
-                States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4) && RescanReuse.keepsAnswers(undo, repair)
-                        ? undo.getRepair().getRescan().getId()
-                        : revision;
+        long rescanId = States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_4)
+                        && !States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)
+                        && RescanReuse.keepsAnswers(undo, repair)
+                ? undo.getRepair().getRescan().getId()
+                : revision;
         undo.setRepair(repair)
                 .setRepairRevision(revision)
                 .setRepairOrigin(origin)

@@ -156,7 +156,7 @@ class RelayGuideIT {
     }
 
     @Test
-    void revisedRepairKeepsItsScansAndRepeatedRepairScansAnew() throws Exception {
+    void revisedRepairScansAnew() throws Exception {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Newsletter"));
         restartRspamd(9, RspamdInstance.KEY);
@@ -166,16 +166,8 @@ class RelayGuideIT {
         restartRspamd(0.5, RspamdInstance.KEY);
         String filter = CLUSTER.writeFile(RelayGuide.readCodeBlock("fileinto").replace("Junk", "Trash"));
 
-        assertThat(CLUSTER.execute("undo", "repair", "--rescan", "--filter", filter)
-                        .stdout())
-                .contains("are kept");
-        CLUSTER.run("undo", "replay");
-        assertThat(CLUSTER.execute("undo", "report").stdout()).containsPattern("moved +INBOX +Trash");
-        assertThat(rspamd.listScans()).isEmpty();
+        CLUSTER.run("undo", "repair", "--rescan", "--filter", filter);
 
-        assertThat(CLUSTER.execute("undo", "repair", "--rescan", "--filter", filter)
-                        .stdout())
-                .doesNotContain("are kept");
         assertThat(CLUSTER.run("undo", "replay").get("changes").asInt()).isZero();
         CLUSTER.run("undo", "abort");
     }
@@ -321,10 +313,47 @@ class RelayGuideIT {
     }
 
     @Test
-    void rescoreIsRefusedAfterARuleHasChanged() throws Exception {
+    void rescoreScansAfterARuleOrAMapHasChanged() throws Exception {
+        String user = CLUSTER.createMailbox();
+        Path map = Files.writeString(directory.resolve("subjects.map"), "Invoice\n");
+        String settings = """
+                modules { path = "$PLUGINSDIR/multimap.lua"; }
+                multimap { LISTED { type = "header"; header = "Subject"; map = "%s"; score = 10; } }
+                """.formatted(map);
+        sendEmail(List.of(user), Emails.build(user, "Invoice"));
+        restartRspamd(0.5, RspamdInstance.KEY, settings);
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        Files.writeString(map, "Invoice\nLunch\n");
+        restartRspamd(0.5, RspamdInstance.KEY, settings);
+        sendEmail(List.of(user), Emails.build(user, "Dinner"));
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(2);
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void rescoreScansAnEmailWhoseClientWasReplaced() throws Exception {
+        String user = CLUSTER.createMailbox();
+        restartRspamd(0.5, RspamdInstance.KEY, """
+                modules { path = "$PLUGINSDIR/external_relay.lua"; }
+                external_relay { enabled = true; rules { EXTERNAL_RELAY_LOCAL { strategy = "local"; } } }
+                """);
+        String received = "Received: from mail.example.org (mail.example.org [192.0.2.7]) by gateway id 1\r\n";
+        sendEmail("ADDR=127.0.0.2", Emails.SENDER, List.of(user), received + Emails.build(user, "Lunch"));
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.at("/rescan/scans_done").asInt()).isEqualTo(1);
+        assertThat(undo.at("/rescan/rescored").asInt()).isZero();
+    }
+
+    @Test
+    void rescoreIsRefusedAfterRemoteDataHasChanged() throws Exception {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Blocklisted"));
-        restartRspamd(0.5, RspamdInstance.KEY, "blocklist { subject = other; }");
+        Files.writeString(directory.resolve("rspamd/delisted"), "");
 
         assertThat(CLUSTER.execute("undo", "run", "--to", point, "--rescore", "--yes")
                         .stderr())

@@ -88,6 +88,7 @@ final class RecordedScan {
                 : ScanRecord.newBuilder()
                         .addAllRequestHeaders(record.getRequestHeadersList())
                         .setSymbols(record.getSymbols())
+                        .setRulesDigest(record.getRulesDigest())
                         .build();
     }
 

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -137,7 +138,10 @@ final class RspamdClient implements AutoCloseable {
                 request.content().writeTo(output);
             }
             if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-                throw new IOException("the reply has HTTP status " + connection.getResponseCode());
+                throw new IOException("the reply has HTTP status " + connection.getResponseCode()
+                        + Optional.ofNullable(connection.getResponseMessage())
+                                .map(reason -> " (" + reason + ")")
+                                .orElse(""));
             }
             byte[] reply = connection.getInputStream().readNBytes(MAX_REPLY_BYTES + 1);
             if (reply.length > MAX_REPLY_BYTES) {

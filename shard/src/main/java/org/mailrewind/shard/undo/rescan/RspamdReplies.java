@@ -111,11 +111,17 @@ final class RspamdReplies {
     }
 
     private static JsonNode parseJson(byte[] json) throws IOException {
+        JsonNode reply;
         try {
-            return MAPPER.readTree(json);
+            reply = MAPPER.readTree(json);
         } catch (JsonProcessingException e) {
             throw new IOException("the reply is not JSON", e);
         }
+        String refusal = reply.at("/messages/mailrewind_refusal").asText();
+        if (!refusal.isEmpty()) {
+            throw new IOException(refusal);
+        }
+        return reply;
     }
 
     private static String checkAction(String action) throws IOException {

@@ -11,6 +11,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RspamdRepliesTest {
     @Test
+    void refusalOfTheModuleIsTheError() {
+        byte[] json = "{\"messages\": {\"mailrewind_refusal\": \"it would train\"}}".getBytes(UTF_8);
+
+        assertThatThrownBy(() -> RspamdReplies.parse(json)).hasMessage("it would train");
+    }
+
+    @Test
     void everyFormOfFieldIsReadAndNoneStartsAnother() throws IOException {
         RspamdReply reply = parse("""
                 {'action': 'no action', 'milter': {
