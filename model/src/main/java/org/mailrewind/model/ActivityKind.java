@@ -14,6 +14,9 @@ public enum ActivityKind {
     /** A mask with this many bits is too full to bound its sources. */
     private static final int SATURATED_BIT_COUNT = 48;
 
+    /** The hash of a Message-ID is odd, so the sources of verdicts can be confined to these bits. */
+    private static final long ODD_BITS = 0xAAAA_AAAA_AAAA_AAAAL;
+
     @SuppressWarnings("EnumOrdinal")
     public int getIndex() {
         return ordinal();
@@ -29,6 +32,8 @@ public enum ActivityKind {
      */
     public long limitCount(long count, long sourceMask) {
         int bitCount = Long.bitCount(sourceMask);
-        return bitCount >= SATURATED_BIT_COUNT ? count : Math.min(count, (isVerdict() ? 2L : 1L) * bitCount);
+        boolean isSaturated = bitCount >= SATURATED_BIT_COUNT
+                || (isVerdict() && Long.bitCount(sourceMask & ODD_BITS) >= SATURATED_BIT_COUNT / 2);
+        return isSaturated ? count : Math.min(count, (isVerdict() ? 2L : 1L) * bitCount);
     }
 }

@@ -21,6 +21,7 @@ public sealed interface Change {
      * @param domain empty for the sum of all domains
      * @param safeStartMs a time that precedes the step with some margin
      * @param isSustained the new share has lasted long enough to be reported without a known cause
+     * @param hasPreviousDay the previous day had enough mail for a comparison
      */
     record Share(
             String domain,
@@ -30,7 +31,8 @@ public sealed interface Change {
             @Nullable Long endMs,
             double before,
             double after,
-            boolean isSustained)
+            boolean isSustained,
+            boolean hasPreviousDay)
             implements Change {}
 
     /** A step in a scanner symbol's weight, after {@code startMs}, when the old weight was last seen alone. */

@@ -12,8 +12,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ActivityKind;
 
-/** The changes that have one cause, oldest first. */
-public record Incident(Cause cause, List<Change> changes) {
+/**
+ * The changes that have one cause, oldest first.
+ *
+ * @param correctingFilter the version whose activation ended the fault of a filter, or null
+ */
+public record Incident(Cause cause, List<Change> changes, Cause.@Nullable Filter correctingFilter) {
     /** The estimated time of a change in verdicts can differ from that of its cause by this much. */
     private static final long VERDICT_TOLERANCE_MS = Duration.ofMinutes(30).toMillis();
 
@@ -33,17 +37,40 @@ public record Incident(Cause cause, List<Change> changes) {
                         .flatMap(kind -> new ShareDetector(activity, previousDay, domain, kind).findChanges().stream()))
                 .sorted(Comparator.comparingLong(Change::startMs))
                 .forEachOrdered(change -> findCause(change, changesByCause)
+                        .filter(cause -> !isEffectOfRepair(change, cause))
                         .ifPresent(cause -> changesByCause
                                 .computeIfAbsent(cause, _ -> new ArrayList<>())
                                 .add(change)));
         return changesByCause.entrySet().stream()
-                .filter(entry -> !entry.getValue().isEmpty()
-                        && !(entry.getKey() instanceof Cause.Filter filter && filter.isRepair()))
-                .map(entry -> new Incident(entry.getKey(), entry.getValue()))
+                .filter(entry -> !entry.getValue().isEmpty())
+                .map(entry ->
+                        new Incident(entry.getKey(), entry.getValue(), null).findCorrection(activity.timeline, filters))
                 .sorted(Comparator.comparingLong(
                                 (Incident incident) -> incident.cause().timeMs())
                         .reversed())
                 .toList();
+    }
+
+    /** A fault that began before the examined time shows only as the fall with which its undo ends it. */
+    private static boolean isEffectOfRepair(Change.Share change, Cause cause) {
+        return cause instanceof Cause.Filter filter
+                && filter.isRepair()
+                && change.after() < change.before()
+                && !change.hasPreviousDay();
+    }
+
+    /** Takes the latest version that fits the estimated end, so that a repair up to it misses no misfiled mail. */
+    private Incident findCorrection(Timeline timeline, List<Cause.Filter> filters) {
+        Long endMs = findEndMs();
+        if (endMs == null || !(cause instanceof Cause.Filter)) {
+            return this;
+        }
+        long toleranceMs = 2 * timeline.getWidthMs(endMs);
+        return filters.stream()
+                .filter(filter -> filter.timeMs() > cause.timeMs() && Math.abs(filter.timeMs() - endMs) <= toleranceMs)
+                .max(Comparator.comparingLong(Cause.Filter::timeMs))
+                .map(filter -> new Incident(cause, changes, filter))
+                .orElse(this);
     }
 
     /** Returns a time before the fault. */
@@ -67,19 +94,24 @@ public record Incident(Cause cause, List<Change> changes) {
         if (cause instanceof Cause.Symbol symbol) {
             return symbol.change().endMs();
         }
-        if (changes.stream().allMatch(change -> change.endMs() != null)) {
-            return changes.stream()
-                    .map(change -> Objects.requireNonNull(change.endMs()))
-                    .max(Long::compare)
-                    .orElseThrow();
-        }
-        return cause instanceof Cause.Filter filter ? filter.replacedMs() : null;
+        // Users go on correcting earlier verdicts.
+        List<Change> signals = hasVerdictChange()
+                ? changes.stream().filter(Incident::isVerdictChange).toList()
+                : changes;
+        return signals.stream().anyMatch(change -> change.endMs() == null)
+                ? null
+                : signals.stream()
+                        .map(change -> Objects.requireNonNull(change.endMs()))
+                        .max(Long::compare)
+                        .orElseThrow();
     }
 
     private boolean hasVerdictChange() {
-        return changes.stream()
-                .anyMatch(change ->
-                        change instanceof Change.Share share && share.kind().isVerdict());
+        return changes.stream().anyMatch(Incident::isVerdictChange);
+    }
+
+    private static boolean isVerdictChange(Change change) {
+        return change instanceof Change.Share share && share.kind().isVerdict();
     }
 
     /** Prefers a known cause to an unknown one, then one that has other changes, and then the nearest in time. */

@@ -3,7 +3,9 @@ package org.mailrewind.admin.incident;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.mailrewind.admin.incident.ShareSeries.Window;
@@ -21,16 +23,13 @@ final class ShareDetector {
     /** Chance exceeds this in one of 10 million comparisons. */
     private static final double MIN_DEVIANCE = 28;
 
+    /** An end is sought only after a step, so far fewer comparisons are made. */
+    private static final double MIN_END_DEVIANCE = MIN_DEVIANCE / 2;
+
     /** A step at the start of the bucket {@code index}. The window after it ends before {@code endIndex}. */
     private record Step(int beforeIndex, int index, int endIndex, Window before, Window after, double deviance) {
         double getDirection() {
             return Math.signum(after.getShare() - before.getShare());
-        }
-
-        boolean isReversedBy(Step later) {
-            return later.getDirection() != getDirection()
-                    && Math.abs(later.after.getShare() - before.getShare())
-                            < Math.abs(after.getShare() - before.getShare()) / 2;
         }
 
         boolean containsStep(Step other) {
@@ -56,28 +55,81 @@ final class ShareDetector {
     }
 
     List<Change.Share> findChanges() {
-        List<Step> steps = findSteps();
         List<Change.Share> changes = new ArrayList<>();
-        while (!steps.isEmpty()) {
-            Step step = steps.removeFirst();
-            if ((!kind.isVerdict() && step.getDirection() < 0) || resemblesPreviousDay(step)) {
+        Map<Step, Integer> endIndexesByFault = new HashMap<>();
+        for (Step step : findSteps()) {
+            if ((!kind.isVerdict() && step.getDirection() < 0)
+                    || resemblesPreviousDay(step)
+                    || endIndexesByFault.entrySet().stream()
+                            .anyMatch(fault -> isRecovery(step, fault.getKey(), fault.getValue()))) {
                 continue;
             }
-            boolean isReversed = !steps.isEmpty() && step.isReversedBy(steps.getFirst());
+            int endIndex = findEndIndex(step);
+            endIndexesByFault.put(step, endIndex);
             changes.add(new Change.Share(
                     domain,
                     kind,
                     timeline.getStartMs(step.index()),
                     findSafeStartMs(step),
-                    isReversed
-                            ? Long.valueOf(
-                                    timeline.getStartMs(steps.removeFirst().index()))
-                            : null,
+                    endIndex < timeline.getBucketCount() ? Long.valueOf(timeline.getStartMs(endIndex)) : null,
                     step.before().getShare(),
                     step.after().getShare(),
-                    !kind.isVerdict() || isSustained(step)));
+                    !kind.isVerdict() || isSustained(step),
+                    getPreviousDay(step).trialCount() >= MIN_TRIAL_COUNT));
         }
         return changes;
+    }
+
+    /** Returns whether {@code step} leads part or all of the way back from {@code fault}, and not beyond. */
+    private boolean isRecovery(Step step, Step fault, int faultEndIndex) {
+        return step.getDirection() != fault.getDirection()
+                && step.beforeIndex() < faultEndIndex
+                && !differsFrom(step.after(), fault.before(), step.getDirection(), MIN_DEVIANCE);
+    }
+
+    /**
+     * Returns the bucket from which the share is back at its value before {@code step}, or the bucket count. A short fault
+     * ends without a step of its own, because the hour before its end is mostly ordinary.
+     */
+    private int findEndIndex(Step step) {
+        int bestIndex = timeline.getBucketCount();
+        double bestDeviance = MIN_END_DEVIANCE;
+        for (int index = step.index() + 1; index < timeline.getBucketCount(); index++) {
+            int afterIndex = index + 1;
+            while (afterIndex < timeline.getBucketCount() && !isFullWindow(index, afterIndex)) {
+                afterIndex++;
+            }
+            Window during = series.getWindow(Math.max(step.index(), findBeforeIndex(index)), index);
+            Window after = series.getWindow(index, afterIndex);
+            double deviance = during.computeDeviance(after);
+            double remainingShare =
+                    step.getDirection() * (after.getShare() - step.before().getShare());
+            if (deviance > bestDeviance
+                    && step.getDirection() * (during.getShare() - after.getShare()) > 0
+                    && remainingShare
+                            < Math.abs(step.after().getShare() - step.before().getShare()) / 2
+                    && !differsFrom(after, step.before(), step.getDirection(), MIN_END_DEVIANCE / 2)) {
+                bestIndex = index;
+                bestDeviance = deviance;
+            }
+            if (index >= bestIndex && isFullWindow(bestIndex, index)) {
+                break;
+            }
+        }
+        return bestIndex;
+    }
+
+    private boolean differsFrom(Window window, Window reference, double direction, double minDeviance) {
+        return direction * (window.getLogOdds() - reference.getLogOdds()) >= minLogOddsRatio
+                && window.computeDeviance(reference) >= minDeviance;
+    }
+
+    private int findBeforeIndex(int index) {
+        int beforeIndex = index - 1;
+        while (beforeIndex > 0 && !isFullWindow(beforeIndex, index)) {
+            beforeIndex--;
+        }
+        return beforeIndex;
     }
 
     /** A step also shows at its neighbouring buckets, so only the strongest of those is returned. */
@@ -99,10 +151,7 @@ final class ShareDetector {
     }
 
     private Optional<Step> findStepAt(int index) {
-        int beforeIndex = index - 1;
-        while (beforeIndex > 0 && !isFullWindow(beforeIndex, index)) {
-            beforeIndex--;
-        }
+        int beforeIndex = findBeforeIndex(index);
         Window before = series.getWindow(beforeIndex, index);
         if (before.trialCount() < MIN_TRIAL_COUNT
                 || series.getWindow(index, index + 1).trialCount() == 0) {
@@ -127,8 +176,7 @@ final class ShareDetector {
         Window before = removeExtremeBucket(step.beforeIndex(), step.index(), -step.getDirection(), step.after());
         Window after = removeExtremeBucket(step.index(), step.endIndex(), step.getDirection(), step.before());
         return timeline.getDurationMs(step.index(), step.endIndex()) >= SUSTAINED_MS
-                && before.computeDeviance(after) >= MIN_DEVIANCE
-                && step.getDirection() * (after.getLogOdds() - before.getLogOdds()) >= minLogOddsRatio;
+                && differsFrom(after, before, step.getDirection(), MIN_DEVIANCE);
     }
 
     private Window removeExtremeBucket(int startIndex, int endIndex, double direction, Window reference) {
@@ -145,8 +193,12 @@ final class ShareDetector {
                 && series.getWindow(startIndex, endIndex).trialCount() >= FULL_TRIAL_COUNT;
     }
 
+    private Window getPreviousDay(Step step) {
+        return previousDay.getWindow(step.index(), step.endIndex());
+    }
+
     private boolean resemblesPreviousDay(Step step) {
-        Window earlier = previousDay.getWindow(step.index(), step.endIndex());
+        Window earlier = getPreviousDay(step);
         return earlier.trialCount() >= MIN_TRIAL_COUNT
                 && (step.getDirection() * (step.after().getLogOdds() - earlier.getLogOdds()) < 0.75 * minLogOddsRatio
                         || step.after().computeDeviance(earlier) < MIN_DEVIANCE / 2);

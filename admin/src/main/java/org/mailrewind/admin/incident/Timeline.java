@@ -42,6 +42,12 @@ public record Timeline(List<Long> boundsMs) {
         return boundsMs.get(bucketIndex);
     }
 
+    /** Returns the width of the bucket that starts at {@code boundMs}. */
+    long getWidthMs(long boundMs) {
+        int index = boundsMs.indexOf(boundMs);
+        return getDurationMs(index, index + 1);
+    }
+
     long getDurationMs(int startIndex, int endIndex) {
         return boundsMs.get(endIndex) - boundsMs.get(startIndex);
     }

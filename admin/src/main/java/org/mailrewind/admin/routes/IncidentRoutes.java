@@ -47,6 +47,12 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
             case Cause.Filter filter -> {
                 point = "filter:" + filter.version();
                 json.put("cause", "filter version " + filter.version() + " was activated");
+                Cause.Filter correction = incident.correctingFilter();
+                if (correction != null) {
+                    String until = Names.formatTime(correction.timeMs());
+                    repair += " --until " + until;
+                    json.put("until", until);
+                }
             }
             case Cause.Symbol(Change.Weight change) -> {
                 String test = "header :contains \"X-Spamd-Result\" \"" + change.symbol() + "(\"";

@@ -1,7 +1,6 @@
 package org.mailrewind.admin.routes;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import org.mailrewind.admin.incident.Incident;
 import org.mailrewind.admin.incident.Timeline;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.GetActivity;
-import org.mailrewind.coordinator.proto.Filter;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.model.DomainNames;
 import org.mailrewind.model.FeatureLevel;
@@ -73,15 +71,9 @@ record IncidentSurvey(Backend backend) {
     }
 
     private List<Cause.Filter> listFilters() throws InterruptedException {
-        List<Cause.Filter> causes = new ArrayList<>();
-        Long replacedMs = null;
-        for (Filter filter : backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS))
-                .getFiltersList()
-                .reversed()) {
-            long timeMs = filter.getOrigin().getTimeMs();
-            causes.add(new Cause.Filter(filter.getScript().getVersion(), timeMs, replacedMs, filter.getUndo() != 0));
-            replacedMs = timeMs;
-        }
-        return causes;
+        return backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS)).getFiltersList().reversed().stream()
+                .map(filter -> new Cause.Filter(
+                        filter.getScript().getVersion(), filter.getOrigin().getTimeMs(), filter.getUndo() != 0))
+                .toList();
     }
 }

@@ -65,6 +65,15 @@ function writeItem(key, value) {
 }
 
 /**
+ * The API omits a fraction of zero, and a time without one would stand for its whole second.
+ *
+ * @param {string | null | undefined} until
+ */
+export function formatExactUntil(until) {
+  return (until ?? "").replace(/^(\d{4}-.*:\d\d)Z$/, "$1.000Z");
+}
+
+/**
  * @param {Undo} undo
  * @returns {Draft}
  */
@@ -78,8 +87,7 @@ export function createDraft({ to, mailboxes, domains, repair, repair_set_at: sen
     activeVersion: null,
     sentAt,
     since: repair.since ?? "",
-    // The API omits a fraction of zero, and a time without one would stand for its whole second.
-    until: (repair.until ?? "").replace(/^(\d{4}-.*:\d\d)Z$/, "$1.000Z"),
+    until: formatExactUntil(repair.until),
     cancelOperations: repair.cancel_operations,
     cancelClients: repair.cancel_clients.join(", "),
     revertUndos: repair.revert_undos,

@@ -4,7 +4,7 @@
 import { getJson } from "./api.js";
 import { createLoader, renderCard, renderTable } from "./components.js";
 import { button, code, div, p, strong } from "./dom.js";
-import { setRewindPoint, updateDraft } from "./draft.js";
+import { formatExactUntil, setRewindPoint, updateDraft } from "./draft.js";
 import { formatTime } from "./format.js";
 
 const SURVEY_TIMEOUT_MS = 60_000;
@@ -20,6 +20,7 @@ function formatLevel(change, value) {
 /** @param {Incident} incident */
 function prepareRepair(incident) {
   setRewindPoint(incident.to);
+  updateDraft({ until: formatExactUntil(incident.until) });
   if (incident.command.includes("--rescan")) {
     updateDraft({ rescan: true, rescanIf: incident.rescan_if ?? "", replacesFilter: false });
   }

@@ -19,7 +19,7 @@ final class IncidentTest {
     void ordinaryTrafficHasNoIncident(double emailsPerMinute) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             List<Cause.Filter> harmlessFilter =
-                    List.of(new Cause.Filter(2, subtractMinutes(20 + 97 * (seed % 14)), null, false));
+                    List.of(new Cause.Filter(2, subtractMinutes(20 + 97 * (seed % 14)), false));
             assertThat(new SimulatedTraffic(seed, emailsPerMinute, Fault.NONE).findIncidents(harmlessFilter))
                     .as("seed %d", seed)
                     .isEmpty();
@@ -46,7 +46,7 @@ final class IncidentTest {
         Fault swap = new Fault(subtractMinutes(7), Long.MAX_VALUE, 0.1, 0.3, 7);
 
         List<Incident> incidents = new SimulatedTraffic(1, 500, swap)
-                .findIncidents(List.of(new Cause.Filter(2, subtractMinutes(4), null, false)));
+                .findIncidents(List.of(new Cause.Filter(2, subtractMinutes(4), false)));
 
         assertThat(incidents).hasSize(1);
         Change.Weight change = ((Cause.Symbol) incidents.getFirst().cause()).change();
@@ -59,10 +59,10 @@ final class IncidentTest {
     void endedFaultIsOneIncidentOfItsFilter() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Fault fault = new Fault(subtractMinutes(400), subtractMinutes(40), 0.5, 0.02, 0);
-            Cause.Filter faulty = new Cause.Filter(2, fault.startMs(), fault.endMs(), false);
+            Cause.Filter faulty = new Cause.Filter(2, fault.startMs(), false);
 
             List<Incident> incidents = new SimulatedTraffic(seed, 50, fault)
-                    .findIncidents(List.of(faulty, new Cause.Filter(3, fault.endMs(), null, false)));
+                    .findIncidents(List.of(faulty, new Cause.Filter(3, fault.endMs(), false)));
 
             assertThat(incidents)
                     .as("seed %d", seed)
@@ -83,6 +83,61 @@ final class IncidentTest {
             assertThat(incidents).as("seed %d", seed).hasSize(1);
             assertThat(listKinds(incidents.getFirst())).contains(ActivityKind.JUNK);
             assertThat(incidents.getFirst().getRewindTimeMs()).isBetween(subtractMinutes(30), fault.startMs());
+        }
+    }
+
+    @Test
+    void busyDomainShowsItsTrueShares() {
+        Fault fault = new Fault(subtractMinutes(2), Long.MAX_VALUE, 0.7, 0.02, 0);
+
+        List<Incident> incidents = new SimulatedTraffic(1, 5000, fault)
+                .findIncidents(List.of(new Cause.Filter(2, fault.startMs(), false)));
+
+        assertThat(incidents.getFirst().changes())
+                .filteredOn(change -> ((Change.Share) change).kind() == ActivityKind.JUNK)
+                .singleElement()
+                .satisfies(
+                        change -> assertThat(change.after() - change.before()).isBetween(0.4, 0.6));
+    }
+
+    @Test
+    void faultyRepairIsAnIncident() {
+        Fault fault = new Fault(subtractMinutes(10), Long.MAX_VALUE, 0.7, 0.02, 0);
+        Cause.Filter repair = new Cause.Filter(2, fault.startMs(), true);
+
+        assertThat(new SimulatedTraffic(1, 500, fault).findIncidents(List.of(repair)))
+                .extracting(Incident::cause)
+                .containsExactly(repair);
+    }
+
+    @Test
+    void laterVersionDoesNotEndAFaultThatContinues() {
+        Fault fault = new Fault(subtractMinutes(30), Long.MAX_VALUE, 0.7, 0.02, 0);
+
+        List<Incident> incidents = new SimulatedTraffic(1, 500, fault)
+                .findIncidents(List.of(
+                        new Cause.Filter(2, fault.startMs(), false), new Cause.Filter(3, subtractMinutes(10), false)));
+
+        assertThat(incidents).singleElement().extracting(Incident::findEndMs).isNull();
+    }
+
+    @Test
+    void shortFaultEndsWithTheVersionThatCorrectsIt() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Fault fault = new Fault(subtractMinutes(20), subtractMinutes(14), 0.7, 0.02, 0);
+            Cause.Filter correction = new Cause.Filter(4, fault.endMs(), true);
+
+            List<Incident> incidents = new SimulatedTraffic(seed, 500, fault)
+                    .findIncidents(List.of(
+                            new Cause.Filter(2, fault.startMs(), false),
+                            new Cause.Filter(3, subtractMinutes(18), false),
+                            correction,
+                            new Cause.Filter(5, subtractMinutes(5), false)));
+
+            assertThat(incidents)
+                    .as("seed %d", seed)
+                    .extracting(Incident::correctingFilter)
+                    .containsExactly(correction);
         }
     }
 

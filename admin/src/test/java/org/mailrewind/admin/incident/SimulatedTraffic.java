@@ -115,8 +115,9 @@ final class SimulatedTraffic {
         }
     }
 
+    /** The hash of a Message-ID is odd. */
     private void addSource(ActivityKind kind, int eventCount, long sourceHash) {
         counts[kind.getIndex()] += eventCount;
-        sourceMasks[kind.getIndex()] |= 1L << (sourceHash & 63);
+        sourceMasks[kind.getIndex()] |= 1L << ((kind.isVerdict() ? sourceHash | 1 : sourceHash) & 63);
     }
 }

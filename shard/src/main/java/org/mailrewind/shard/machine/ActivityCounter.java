@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ActivityKind;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Verdict;
@@ -15,7 +16,7 @@ record ActivityCounter(VerbLog log) {
     /** {@code messageIdHash} is zero for an email without a Message-ID. */
     void countDelivery(Deliver deliver, EmailId emailId, long messageIdHash) {
         countEvent(
-                classifyVerdict(Deliveries.getSiteVerdict(deliver)),
+                classifyVerdict(deliver),
                 messageIdHash == 0 ? emailId.value() : messageIdHash,
                 new ActivityTable.Sample(log.mailbox().getId(), emailId));
     }
@@ -41,14 +42,21 @@ record ActivityCounter(VerbLog log) {
         }
     }
 
-    private static ActivityKind classifyVerdict(Verdict verdict) {
+    private ActivityKind classifyVerdict(Deliver deliver) {
+        Verdict verdict = Deliveries.getSiteVerdict(deliver);
         if (verdict.getTargetsCount() == 0) {
             return ActivityKind.DISCARDED;
         }
-        return switch (FolderNames.normalize(verdict.getTargets(0).getFolder())) {
+        String folder = FolderNames.normalize(verdict.getTargets(0).getFolder());
+        return switch (folder) {
             case FolderNames.INBOX -> ActivityKind.INBOX;
             case FolderNames.JUNK -> ActivityKind.JUNK;
-            default -> ActivityKind.OTHER_FOLDER;
+            // A missing folder stands for INBOX.
+            default ->
+                deliver.getFoldersList().contains(folder)
+                                || !log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                        ? ActivityKind.OTHER_FOLDER
+                        : ActivityKind.INBOX;
         };
     }
 }
