@@ -9,7 +9,7 @@
 **Fix.** It logs a `SetFlags` without flags, under its own id, for each found message whose import can still be cancelled. That ends rule 13's
 revocation.
 
-**What remains.** The script still goes, until the import is repeated. Storing it again marks the active script as a local choice, which later imports then keep.
+**What remained.** Scripts, folders and further copies were [fixed later](audit-2-3-6-later-import-relies-on-removed-mail.md).
 
 **Rejected.** Refusing the cancellation while a later import is in force would keep another user's mail readable if the correct source is gone.
 

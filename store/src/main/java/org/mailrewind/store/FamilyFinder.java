@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,18 @@ public final class FamilyFinder {
                 members.stream().map(StoredMessage::emailId).toList(),
                 followsSources,
                 search -> search.findMessages(members, MAX_SCANNED_ROW_COUNT));
+    }
+
+    /** Returns a live message of the email that satisfies {@code predicate}, or null. It tries the first one before any scan. */
+    public @Nullable StoredMessage findMessage(EmailId id, Predicate<StoredMessage> predicate) {
+        StoredMessage first = mailbox.messages.find(MessageId.of(id.value(), 0));
+        return first != null && predicate.test(first)
+                ? first
+                : new EmailMessageSearch(mailbox, Set.of(id))
+                        .findMessages(List.of(), MAX_SCANNED_ROW_COUNT).stream()
+                                .filter(predicate)
+                                .findFirst()
+                                .orElse(null);
     }
 
     /** Returns the verb that created the email, or null if it has left the retained history. */

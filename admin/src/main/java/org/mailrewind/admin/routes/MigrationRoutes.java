@@ -35,6 +35,7 @@ import org.mailrewind.client.proto.CreateFolderRequest;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.FetchMessages;
+import org.mailrewind.client.proto.FindMessages;
 import org.mailrewind.client.proto.FolderStatus;
 import org.mailrewind.client.proto.ImportOptions;
 import org.mailrewind.client.proto.ImportRequest;
@@ -177,7 +178,22 @@ public final class MigrationRoutes {
                     MailboxRequest.newBuilder().setOperationId(operationId).setStoreFlags(confirmation));
             resumeUid = Integer.toUnsignedLong(response.getResumeUid());
         }
-        return Json.createObject();
+        // A message that still exists now existed at its confirmation.
+        UidSet missingUids = uids;
+        for (resumeUid = 1; resumeUid != 0; ) {
+            MailboxResponse page = backend.callMailbox(
+                    address,
+                    MailboxRequest.newBuilder()
+                            .setFindMessages(FindMessages.newBuilder()
+                                    .setFolderId(folder.getId())
+                                    .setUids(uids.startingAt(resumeUid).toProto())));
+            missingUids = missingUids.subtract(
+                    UidSet.fromProto(page.getFoundMessages().getUids()));
+            resumeUid = Integer.toUnsignedLong(page.getResumeUid());
+        }
+        ObjectNode result = Json.createObject();
+        missingUids.stream().forEach(result.putArray("missing_uids")::add);
+        return result;
     }
 
     private MailboxResponse setSubscribed(Request request, String address, String name, boolean subscribed) {

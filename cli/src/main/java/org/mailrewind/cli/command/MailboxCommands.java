@@ -412,6 +412,7 @@ final class MailboxCommands extends BaseCommand {
         result.put("scripts", scripts.importedCount())
                 .put("operation_id", operationId)
                 .set("rewind_point", operation.path("rewind_point"));
+        scripts.warnings().forEach(result.withArrayProperty("warnings")::add);
         scripts.errors()
                 .forEach((file, effect) -> result.withArrayProperty("failures")
                         .addObject()

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
@@ -105,10 +105,11 @@ public final class Importer {
                 .filter(folder -> folder.path("message_count").asLong() > 0)
                 .map(folder -> folder.path("name").asText())
                 .collect(Collectors.toSet());
-        Matches matches = MessageMatcher.matchMessages(folders, usedFolders, inventory);
-        if (operationId != null) {
-            confirmMatches(matches.existing().values());
-        }
+        Matches matches = MessageMatcher.matchMessages(
+                folders,
+                usedFolders,
+                inventory,
+                items -> operationId == null ? Set.of() : confirmMatches(items, folders));
         Set<String> renamedFolders = findRenamedFolders(mailbox, folders);
         UidValidityClock clock = new UidValidityClock(mailbox);
         int folderCount = 0;
@@ -181,21 +182,39 @@ public final class Importer {
                 : folder.uidValidity();
     }
 
-    /** An earlier import may have stored {@code items}, and its cancellation would otherwise remove them. */
-    private void confirmMatches(Collection<Item> items) throws IOException, InterruptedException {
-        Map<String, List<String>> uidsByFolder = items.stream()
-                .sorted(Comparator.comparingLong(Item::uid))
-                .collect(Collectors.groupingBy(
-                        Item::folder, Collectors.mapping(item -> Long.toString(item.uid()), Collectors.toList())));
-        for (Map.Entry<String, List<String>> entry : uidsByFolder.entrySet()) {
-            List<String> uids = entry.getValue();
-            for (int start = 0; start < uids.size(); start += MAX_CONFIRMED_UID_COUNT) {
-                List<String> batch = uids.subList(start, Math.min(uids.size(), start + MAX_CONFIRMED_UID_COUNT));
-                client.post(
-                        getResource("matches").with("folder", entry.getKey()).with("uids", String.join(",", batch)),
-                        Json.createObject());
+    /**
+     * An earlier import may have stored {@code items} and created their folders, and its cancellation would otherwise remove them.
+     *
+     * @return the items that no longer exist
+     */
+    private Set<Item> confirmMatches(Set<Item> items, List<SourceFolder> folders)
+            throws IOException, InterruptedException {
+        Set<String> sourceNames = folders.stream().map(SourceFolder::name).collect(Collectors.toSet());
+        Map<String, List<Item>> itemsByFolder =
+                items.stream().sorted(Comparator.comparingLong(Item::uid)).collect(Collectors.groupingBy(Item::folder));
+        Set<Item> missingItems = new HashSet<>();
+        for (Map.Entry<String, List<Item>> entry : itemsByFolder.entrySet()) {
+            if (sourceNames.contains(entry.getKey())) {
+                client.post(getResource("folders"), Json.createObject().put("name", entry.getKey()));
+            }
+            for (List<Item> batch : entry.getValue().stream()
+                    .gather(Gatherers.windowFixed(MAX_CONFIRMED_UID_COUNT))
+                    .toList()) {
+                String uids =
+                        batch.stream().map(item -> Long.toString(item.uid())).collect(Collectors.joining(","));
+                Set<Long> missingUids = client.post(
+                                getResource("matches")
+                                        .with("folder", entry.getKey())
+                                        .with("uids", uids),
+                                Json.createObject())
+                        .path("missing_uids")
+                        .valueStream()
+                        .map(JsonNode::asLong)
+                        .collect(Collectors.toSet());
+                batch.stream().filter(item -> missingUids.contains(item.uid())).forEach(missingItems::add);
             }
         }
+        return missingItems;
     }
 
     private void importSubscription(String name) throws IOException, InterruptedException {

@@ -57,15 +57,45 @@ final class MessageMatcher {
 
     private MessageMatcher() {}
 
+    /** Tells the cluster on which stored messages an import relies. */
+    interface Confirmer {
+        /** Returns those of {@code items} that no longer exist. */
+        Set<Item> confirmItems(Set<Item> items) throws IOException, InterruptedException;
+    }
+
     /** @param usedFolders the names of the destination's folders that have messages */
-    static Matches matchMessages(List<SourceFolder> folders, Set<String> usedFolders, MailboxInventory inventory)
+    static Matches matchMessages(
+            List<SourceFolder> folders, Set<String> usedFolders, MailboxInventory inventory, Confirmer confirmer)
             throws IOException, InterruptedException {
         List<Source> sources = readSources(folders, usedFolders);
         Set<String> sourceFolders = collectValues(sources, Item::folder);
         Set<Long> sizes = collectValues(sources, Item::sizeBytes);
         boolean isExport = sources.stream().anyMatch(source -> source.message().exportedEmailId() != null);
-        Map<Item, String> storedDigests = inventory.fetchDigests(
+        Map<Item, String> digests = inventory.fetchDigests(
                 folder -> isExport || sourceFolders.contains(folder), item -> sizes.contains(item.sizeBytes()));
+        Set<Key> outdatedEmails = sources.stream()
+                .filter(source -> source.message().origin().isOutdated())
+                .map(source -> new Key(source.item().dateSeconds(), source.digest()))
+                .collect(Collectors.toSet());
+        Set<Item> confirmedItems = new HashSet<>();
+        while (true) {
+            Matches matches = computeMatches(sources, new LinkedHashMap<>(digests));
+            Set<Item> items = new HashSet<>(matches.existing().values());
+            digests.forEach((item, digest) -> {
+                if (!item.isMarked() && outdatedEmails.contains(new Key(item.dateSeconds(), digest))) {
+                    items.add(item);
+                }
+            });
+            items.removeAll(confirmedItems);
+            if (!digests.keySet().removeAll(confirmer.confirmItems(items))) {
+                return matches;
+            }
+            confirmedItems.addAll(items);
+        }
+    }
+
+    /** Consumes {@code storedDigests}. */
+    private static Matches computeMatches(List<Source> sources, Map<Item, String> storedDigests) {
         // A client's next expunge removes a marked message, so it cannot stand for an unmarked one.
         Map<Item, String> markedDigests = new LinkedHashMap<>(storedDigests);
         markedDigests.keySet().removeIf(item -> !item.isMarked());

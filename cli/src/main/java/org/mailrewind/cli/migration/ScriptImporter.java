@@ -6,6 +6,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,13 +29,14 @@ import org.mailrewind.sieve.UserScript;
  */
 public final class ScriptImporter {
     /** {@code errors} has the cause and the effect for each file that was not imported. */
-    public record Result(int importedCount, NavigableMap<Path, String> errors) {}
+    public record Result(int importedCount, NavigableMap<Path, String> errors, List<String> warnings) {}
 
     private final SettingFiles files;
     private final MailboxScripts scripts;
     private final NavigableMap<Path, String> errors;
     private final Map<Path, String> names = new HashMap<>();
     private final Set<Path> importedFiles = new HashSet<>();
+    private final List<String> warnings = new ArrayList<>();
 
     private ScriptImporter(SettingFiles files, MailboxScripts scripts) {
         this.files = files;
@@ -48,7 +50,7 @@ public final class ScriptImporter {
         if (files.getStart() != null && !files.getScripts().isEmpty()) {
             importer.importFiles(MaildirTree.find(files.getStart()));
         }
-        return new Result(importer.importedFiles.size(), importer.errors);
+        return new Result(importer.importedFiles.size(), importer.errors, importer.warnings);
     }
 
     private void importFiles(MaildirTree tree) throws IOException, InterruptedException {
@@ -62,7 +64,8 @@ public final class ScriptImporter {
                 addError(file, e);
             }
         }
-        FolderNamespace namespace = Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE))
+        boolean isExport = Files.exists(tree.root().resolve(MaildirFormat.SOURCE_FILE));
+        FolderNamespace namespace = isExport
                 ? FolderNamespace.SLASH
                 : ScriptNamespaces.inferNamespace(List.copyOf(parsedScripts.values()), tree);
         List<Path> activeFiles = files.getScripts().keySet().stream()
@@ -86,6 +89,10 @@ public final class ScriptImporter {
         if (activeFiles.size() == 1 || (activeFiles.isEmpty() && !files.hasBrokenLink())) {
             updateActiveScript(activeFiles.isEmpty() ? null : activeFiles.getFirst());
         }
+        if (activeFiles.isEmpty() && !files.hasBrokenLink() && !isExport && !importedFiles.isEmpty()) {
+            warnings.add(
+                    "no Sieve script of the source is marked as active; if the old server ran one, use `sieve activate`");
+        }
     }
 
     private void checkActiveScript(String source, int activeCount) throws IOException, SieveSyntaxException {
@@ -106,6 +113,9 @@ public final class ScriptImporter {
             importedFiles.add(file);
         } else if (!scripts.getScript(name).path("source").asText().equals(source)) {
             throw new IOException("the mailbox has a different script named " + name);
+        } else if (scripts.operationId() != null) {
+            // The import that stored it may still be cancelled.
+            scripts.putScript(name, source, false);
         }
     }
 
@@ -113,11 +123,15 @@ public final class ScriptImporter {
     private void updateActiveScript(@Nullable Path activeFile) throws IOException, InterruptedException {
         JsonNode listing = scripts.listScripts();
         String currentName = MailboxScripts.findActiveName(listing).orElse("");
-        if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
-            return;
-        }
         boolean isUsable = activeFile != null && !errors.containsKey(activeFile);
         boolean hasLocalChoice = listing.path("has_local_choice").asBoolean();
+        if (currentName.equals(activeFile == null ? "" : getName(activeFile))) {
+            if (isUsable && !hasLocalChoice && scripts.operationId() != null) {
+                // The import that activated it may still be cancelled.
+                scripts.activateScript(currentName, true);
+            }
+            return;
+        }
         // An active script that the source lacks may come from the import of another account.
         if (!hasLocalChoice && (currentName.isEmpty() ? isUsable : names.containsValue(currentName))) {
             scripts.activateScript(activeFile != null && isUsable ? getName(activeFile) : "", true);

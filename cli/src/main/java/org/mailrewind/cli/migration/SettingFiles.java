@@ -1,6 +1,7 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.mailrewind.model.FolderNames;
 /** The filter scripts and access control lists of a Maildir's owner. */
 public final class SettingFiles {
     static final String ACTIVE_SCRIPT_FILE = ".dovecot.sieve";
+    private static final Set<String> ACTIVE_SCRIPT_FILES = Set.of(ACTIVE_SCRIPT_FILE, ".sieve");
     static final String SCRIPT_EFFECT =
             "a filter script is not imported, so its rules, forwards and vacation replies stop";
     private static final String ACL_EFFECT = "an ACL is not imported, so only the owner has access to its folder";
@@ -66,9 +68,15 @@ public final class SettingFiles {
             for (String name : EFFECTS_BY_FILE_NAME.keySet()) {
                 addFile(directory.resolveSibling(name));
             }
-            addFile(directory.resolveSibling(ACTIVE_SCRIPT_FILE));
-            if (Files.isDirectory(directory.resolveSibling("sieve"))) {
-                addTree(directory.resolveSibling("sieve"));
+            try (DirectoryStream<Path> siblings =
+                    Files.newDirectoryStream(directory.resolveSibling("."), "{sieve,*.sieve}")) {
+                for (Path sibling : siblings) {
+                    if (Files.isDirectory(sibling)) {
+                        addTree(sibling.normalize());
+                    } else {
+                        addFile(sibling.normalize());
+                    }
+                }
             }
         }
     }
@@ -105,7 +113,9 @@ public final class SettingFiles {
             // Dovecot marks the active script with a link, whose name is configurable.
             if (Files.isRegularFile(file)) {
                 scripts.merge(
-                        file.toRealPath(), name.equals(ACTIVE_SCRIPT_FILE) || isActiveLink(file), Boolean::logicalOr);
+                        file.toRealPath(),
+                        ACTIVE_SCRIPT_FILES.contains(name) || isActiveLink(file),
+                        Boolean::logicalOr);
             } else if (Files.isSymbolicLink(file)) {
                 hasBrokenLink = true;
                 omittedFiles.put(

@@ -57,10 +57,15 @@ public final class FamilyTimeline {
         revokedIds.add(id);
     }
 
-    /** Rule 13: a later import that is in force has found the {@code live} message, so its email is no longer revoked. */
-    public void confirmImport(Message live, RuleContext context) {
-        if (revokedIds != null && revokedIds.remove(live.emailId())) {
-            family.putMessage(context.hasFolder(live.folder()) ? live : live.withFolder(FolderNames.INBOX));
+    /** Rule 13: a later import that is in force has found the email, so it gets its messages of {@code live} back. */
+    public void confirmImport(EmailId id, Family live, RuleContext context) {
+        if (revokedIds != null && revokedIds.remove(id)) {
+            for (Message message : live.listMessages()) {
+                if (message.emailId().equals(id)) {
+                    family.putMessage(
+                            context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.INBOX));
+                }
+            }
         }
     }
 

@@ -144,8 +144,11 @@ final class FamilyReplay {
         context.messageCount -= getMessageCount();
         if (cancellingUndo == 0 && HistoryRecords.isImportConfirmation(record)) {
             verb.operands()
-                    .forEach(operand ->
-                            timeline.confirmImport(Objects.requireNonNull(live.findMessage(operand.id())), rules));
+                    .forEach(operand -> timeline.confirmImport(
+                            Objects.requireNonNull(live.findMessage(operand.id()))
+                                    .emailId(),
+                            live,
+                            rules));
         }
         timeline.replayRecord(verb, cancellingUndo != 0, part.deletesEdition, live, after, rules);
         live = after;

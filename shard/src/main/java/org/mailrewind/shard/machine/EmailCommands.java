@@ -23,7 +23,6 @@ import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
-import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Append;
 import org.mailrewind.model.proto.Deliver;
@@ -232,35 +231,31 @@ public final class EmailCommands {
         Placed.Builder placed = Placed.newBuilder().setUidValidity((int) folder.getUidValidity());
         DuplicateRecord imported =
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
+        boolean isAtLevel5 = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
+        StoredMessage existing = imported != null && isAtLevel5 ? findEquivalent(imported.emailId(), request) : null;
         if ((imported == null
-                        || canImportAgain(imported.emailId())
-                        || isOnlyMarked(imported.emailId(), request)
+                        || (isAtLevel5 ? existing == null : canImportAgain(imported.emailId()))
                         || hasLostContent(imported.emailId(), request.getImportOptions()))
                 && !isPreviouslyImported(request.getImportOptions())) {
             placed.addUids(
                     (int) appendEmail(request, getSummary(command), folder).uid());
-        } else if (imported != null
-                && log.operationId() != 0
-                && shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
-            confirmImport(imported.emailId());
+        } else if (existing != null && log.operationId() != 0 && mailbox.isImportCancellable(existing.emailId())) {
+            // Rule 13: this import relies on an email that an earlier one has stored.
+            log.apply(
+                    Verb.newBuilder().setSetFlags(SetFlags.newBuilder().setOperation(FlagOperation.FLAG_OPERATION_ADD)),
+                    List.of(new Selected(
+                            existing, null, mailbox.toMessage(existing).folder())));
         }
         return MailboxResponse.newBuilder().setPlaced(placed).build();
     }
 
-    /** Rule 13: logs that this import relies on an email that an earlier one has stored. */
-    private void confirmImport(EmailId emailId) {
-        if (!mailbox.isImportCancellable(emailId)) {
-            return;
-        }
-        StoredEmail.Usage usage = mailbox.getEmails().get(emailId).usage();
-        StoredMessage message = mailbox.findMessage(
-                usage.messageCount() == 1 ? new MessageId(usage.messageIdXor()) : MessageId.of(emailId.value(), 0));
-        if (message != null) {
-            log.apply(
-                    Verb.newBuilder().setSetFlags(SetFlags.newBuilder().setOperation(FlagOperation.FLAG_OPERATION_ADD)),
-                    List.of(new Selected(
-                            message, null, mailbox.toMessage(message).folder())));
-        }
+    /** A client's next expunge removes a message with \Deleted, so that cannot stand for one without the flag. */
+    private @Nullable StoredMessage findEquivalent(EmailId emailId, AppendEmail request) {
+        return new FamilyFinder(mailbox)
+                .findMessage(
+                        emailId,
+                        message -> Flags.hasAny(request.getFlags(), Flags.DELETED)
+                                || !Flags.hasAny(message.flags(), Flags.DELETED));
     }
 
     /** An earlier release's fingerprint does not cover all bytes, so it may belong to another email. */
@@ -289,17 +284,6 @@ public final class EmailCommands {
                     .asReadOnlyByteBuffer());
         }
         return options.getEmailDigest().equals(ByteString.copyFrom(digest.digest()));
-    }
-
-    /** Returns whether a client's next expunge removes the email's only message, which {@code request} brings without that mark. */
-    private boolean isOnlyMarked(EmailId emailId, AppendEmail request) {
-        if (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
-                || Flags.hasAny(request.getFlags(), Flags.DELETED)) {
-            return false;
-        }
-        StoredEmail.Usage usage = mailbox.getEmails().get(emailId).usage();
-        Message message = usage.messageCount() == 1 ? mailbox.getMessage(new MessageId(usage.messageIdXor())) : null;
-        return message != null && Flags.hasAny(message.flags(), Flags.DELETED);
     }
 
     /** An imported email is stored again once no folder holds it. */

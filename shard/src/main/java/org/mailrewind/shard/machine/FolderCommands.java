@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ClaimRecent;
@@ -46,7 +47,11 @@ final class FolderCommands {
     MailboxResponse create(CreateFolderRequest request) {
         String name = FolderNames.validate(request.getName());
         boolean imported = request.getImportUidValidity() != 0 || request.getImportUidNext() != 0;
-        if (!imported || folders.find(name) == null) {
+        if (log.operationId() != 0
+                && folders.find(name) != null
+                && log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            confirmFolder(name);
+        } else if (!imported || folders.find(name) == null) {
             createWithAncestors(name);
         }
         Folder folder = folders.get(name);
@@ -180,6 +185,14 @@ final class FolderCommands {
                         .build());
             }
         }
+    }
+
+    /** Logs that an import relies on a folder, which so outlasts the cancellation of the import that created it. */
+    private void confirmFolder(String name) {
+        Stream.concat(FolderNames.listAncestors(name).stream(), Stream.of(name))
+                .filter(folder -> !FolderNames.isPermanent(folder) && folders.find(folder) != null)
+                .forEach(folder -> log.apply(Verb.newBuilder()
+                        .setCreateFolder(CreateFolder.newBuilder().setName(folder))));
     }
 
     private void createWithAncestors(String name) {

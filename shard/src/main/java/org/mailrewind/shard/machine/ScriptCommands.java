@@ -64,7 +64,8 @@ public final class ScriptCommands {
         ChangeScript.Builder change = ChangeScript.newBuilder()
                 .setName(request.getName())
                 .setActivate(request.getActivate())
-                .setPutSizeBytes(source.size());
+                .setPutSizeBytes(source.size())
+                .setIsImport(isImportConfirmation(request));
         ScriptSet changed = ScriptSets.applyChange(scripts, change.build(), position);
         // A repair can leave a mailbox above its limits, and its user must still be able to replace a script.
         ScriptSet allowed = log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
@@ -87,6 +88,16 @@ public final class ScriptCommands {
         }
         table.putSource(position, source);
         return change;
+    }
+
+    /** An import stores an equal script again, so that it outlasts the cancellation of an earlier one. That chooses nothing. */
+    private boolean isImportConfirmation(PutScript request) {
+        ScriptEntry script = ScriptSets.findScript(scripts, request.getName());
+        return log.operationId() != 0
+                && log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                && !request.getActivate()
+                && script != null
+                && table.readSource(script.getVersion()).equals(request.getSource());
     }
 
     private static void checkSize(String subject, long sizeBytes, long maxBytes) {

@@ -160,6 +160,41 @@ class FamilyLinksTest extends UndoFixture {
         assertThat(listMessages()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterImportKeepsEveryCopyOfAnEmail(boolean expungesSource) {
+        MailboxRequest.Builder shared = upload("Archive", "shared");
+        shared.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(shared.setOperationId(1));
+        call(Requests.copy(selectAll("Archive"), "Sent"));
+        call(Requests.copy(selectAll("Archive"), "Drafts"));
+        call(Requests.addFlags(selectAll("Archive"), "\\Deleted"));
+        if (expungesSource) {
+            emptyFolder("Archive");
+        }
+        startImport(2);
+        call(shared.setOperationId(2));
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+        verifyUndo();
+
+        emptyFolder("Archive");
+        assertThat(listMessages()).containsExactly("Drafts: shared", "Sent: shared");
+    }
+
+    @Test
+    void importStoresAnEmailAgainIfAllItsMessagesAreMarked() {
+        MailboxRequest.Builder request = upload("Archive", "contract");
+        request.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(request.setOperationId(1));
+        call(Requests.addFlags(selectAll("Archive"), "\\Deleted"));
+        call(Requests.copy(selectAll("Archive"), "Trash"));
+
+        assertThat(call(request).getPlaced().getUidsList()).hasSize(1);
+    }
+
     private void startImport(long operationId) {
         call(ControlRequest.newBuilder()
                 .setStartImport(
