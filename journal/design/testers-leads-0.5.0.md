@@ -13,7 +13,7 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 | --- | --- |
 | Model example "cancelled import of own mail, listed" | It keeps less than in 0.4.0, on purpose (rewind-2). |
 | `check_cancellation` | It allows an intruder's altered upload in Junk if a client fetched it. |
-| The invariants' exemption for revoked imports | It was widened after seed 60 failed. A second reader (a model) found it **wider than rule 13**: one revoked import exempts its whole family, which could hide the loss of a client's upload. Exempt an id only if no unrevoked message supports the invariant. |
+| The invariants' exemption for revoked imports | It was widened after seed 60 failed. A second reader (a model) found it **wider than rule 13**: one revoked import exempts its whole family, which could hide the loss of a client's upload. It now exempts only the revoked messages. |
 | `UndoPropertyTest` | It does not bound a mailbox's horizon inside an undo's span. At seed -14 the horizon was 0 and the span began at 25, which is not explained. |
 | `LargeUndoIT` | It still repeats a refused write up to 15 times, as in 0.4.0. Earlier it allowed none. |
 | Four scripts of the retention budget | They do not check that a window shrank. |
@@ -30,7 +30,6 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 - After a recovery of the coordinator, `GapService.addOmittedSnapshots` and `OperatorChanges.listRetainedOperations` go by the shard's horizon, not a held mailbox's.
 - A catch-up awaits an open undo's replay. With a scanner that is down, even `undo abort` would wait.
 - After a recovery, a mailbox whose cancelled deletion was lost answers `RCPT` with 550 until the catch-up repeats the commit.
-- `Request.findParameter` treats an empty value as absent, so `POST /undo/commit?id=` acts on the only open undo.
 
 ## Backup and export
 

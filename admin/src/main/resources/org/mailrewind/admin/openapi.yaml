@@ -210,7 +210,7 @@ paths:
         - {$ref: "#/components/parameters/ImportId"}
         - {name: folder, in: query, required: true, schema: {type: string}}
         - {name: uids, in: query, required: true, schema: {type: string}, description: "Up to 256 UIDs, separated by commas"}
-      responses: {"200": {description: OK}}
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {missing_uids: {type: array, items: {type: integer}, description: Those that no longer exist}}}}}}}
   /api/v1/mailboxes/{address}/inventory:
     get:
       summary: "Import (admin token): a folder's messages, as `GET .../messages` lists them. With `uids`, only those, each with the SHA-256 of its email."
@@ -305,6 +305,10 @@ paths:
       summary: Choose the one active script
       requestBody: {content: {application/json: {schema: {required: [name], properties: {name: {type: string, description: Empty for none}, import: {type: boolean, default: false, description: "The choice is another server's. It gets 409 if `has_local_choice` is true."}}}}}}
       responses: {"200": {description: "The mailbox's scripts", content: {application/json: {schema: {$ref: "#/components/schemas/Scripts"}}}}}
+  /api/v1/aliases:
+    get:
+      summary: List all aliases
+      responses: {"200": {description: OK, content: {application/json: {schema: {properties: {aliases: {type: array, items: {properties: {alias: {type: string}, mailbox: {type: string}}}}}}}}}}
   /api/v1/aliases/{alias}:
     put:
       summary: Deliver an address to a mailbox. An address with * gets 400.
@@ -552,6 +556,7 @@ paths:
                         end: {type: [string, "null"], description: When the fault stopped affecting new mail}
                         cause: {type: string}
                         to: {type: string, description: The rewind point}
+                        until: {type: string, description: The activation of the filter version that ended the fault}
                         rescan_if: {type: string}
                         command: {type: string}
                         changes:
@@ -876,6 +881,8 @@ components:
         subject: {type: string}
         verdict: {type: array, description: Empty for discard, items: {properties: {folder: {type: string}, flags: {type: array, items: {type: string}}}}}
         filter_version: {type: integer}
+        site_verdict: {type: [array, "null"], description: "If the user's script ran: the verdict before it", items: {properties: {folder: {type: string}, flags: {type: array, items: {type: string}}}}}
+        user_filter: {type: [string, "null"], description: "If the user's script ran: its error, forwards and replies"}
         duplicate: {type: boolean}
         from: {type: string, description: The From header}
         events_omitted: {type: integer, description: "Events beyond 200 are left out, the oldest fetches and flag changes first"}

@@ -75,6 +75,8 @@ public final class Router {
         }
     }
 
+    private static final Set<String> ID_PARAMETERS = Set.of("id", "operation_id");
+
     private final Authenticator authenticator;
     private final List<Route> routes = new ArrayList<>();
     private final Map<String, List<String>> parametersByAction = new HashMap<>();
@@ -226,6 +228,12 @@ public final class Router {
             if (accepted != null && !accepted.contains(name)) {
                 throw ApiException.invalid("unknown query parameter '" + name + "'; this request accepts "
                         + (accepted.isEmpty() ? "none" : String.join(", ", accepted)));
+            }
+            // As from an unset shell variable. Without the id, the action would apply to something else.
+            if (accepted != null
+                    && ID_PARAMETERS.contains(name)
+                    && request.findParameter(name).isEmpty()) {
+                throw ApiException.invalid("the query parameter '" + name + "' must not be empty");
             }
         }
     }

@@ -86,6 +86,12 @@ final class MailJson {
                 .put("duplicate", trace.getDuplicate())
                 .put("events_omitted", trace.getOmittedEventCount());
         json.set("verdict", Json.toArray(trace.getVerdict().getTargetsList(), MailJson::describeTarget));
+        json.set(
+                "site_verdict",
+                trace.hasSiteVerdict()
+                        ? Json.toArray(trace.getSiteVerdict().getTargetsList(), MailJson::describeTarget)
+                        : null);
+        json.put("user_filter", Json.toNullIfEmpty(trace.getUserFilter()));
         json.set("folders", Json.toArray(trace.getFoldersList()));
         return json.set("events", Json.toArray(trace.getEventsList(), MailJson::describeVerb));
     }

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -60,6 +63,9 @@ public record MailboxRoutes(Backend backend) {
         router.addQuery("/mailboxes/{address}", request -> describeMailbox(getAddress(backend, request)));
         router.addAction("PATCH", "/mailboxes/{address}", this::updateMailbox);
         router.addQuery("/mailboxes/{address}/history", this::getHistory);
+        router.addQuery(
+                "/aliases",
+                _ -> Json.createObject("aliases", Json.toArray(listAliases(), MailboxRoutes::describeAlias)));
         router.addAction("PUT", "/aliases/{alias}", this::setAlias, "replace");
         router.addAction("DELETE", "/aliases/{alias}", this::removeAlias);
     }
@@ -108,10 +114,15 @@ public record MailboxRoutes(Backend backend) {
 
     private static CompletableFuture<Optional<Account>> startAccountLookup(
             Backend backend, String address, Duration timeout) {
+        return startAddressLookup(backend, address, timeout)
+                .thenApply(response -> response.getAccountsList().stream().findFirst());
+    }
+
+    private static CompletableFuture<ControlResponse> startAddressLookup(
+            Backend backend, String address, Duration timeout) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
-        return backend.startCall(backend.findShard(address), request, timeout)
-                .thenApply(response -> response.getAccountsList().stream().findFirst());
+        return backend.startCall(backend.findShard(address), request, timeout);
     }
 
     /** Returns the address of a mailbox, deleted or not, and refuses an alias. */
@@ -228,6 +239,23 @@ public record MailboxRoutes(Backend backend) {
         return result.put("next_page", page.shard() < backend.getShardCount() ? page.format() : null);
     }
 
+    /** Reads all shards in parallel, and sorts the aliases by address. */
+    private List<Account> listAliases() {
+        List<Account> aliases = new ArrayList<>();
+        backend.scanEveryShard(
+                ControlRequest.newBuilder()
+                        .setListAccounts(ListAccounts.newBuilder().setAliasesOnly(true)),
+                page -> page.getAccountsList().stream()
+                        .filter(account -> !account.getAliasOf().isEmpty())
+                        .forEach(aliases::add));
+        aliases.sort(Comparator.comparing(Account::getAddress));
+        return aliases;
+    }
+
+    private static ObjectNode describeAlias(Account alias) {
+        return Json.createObject().put("alias", alias.getAddress()).put("mailbox", alias.getAliasOf());
+    }
+
     private JsonNode createMailboxes(Request request) throws InterruptedException {
         Map<String, Account> accounts = new LinkedHashMap<>();
         request
@@ -285,24 +313,44 @@ public record MailboxRoutes(Backend backend) {
 
     /** A shard can refuse only its own part of a batch, so every address is checked before any is created. */
     private void checkAddressesAvailable(Collection<Account> accounts) {
-        List<String> conflicts = accounts.stream()
+        List<String> conflicts = new ArrayList<>();
+        Set<String> reusedAddresses = new HashSet<>();
+        for (List<Account> window : accounts.stream()
                 .gather(Gatherers.windowFixed(MAX_CONCURRENT_LOOKUP_COUNT))
-                .flatMap(window ->
-                        window.stream()
-                                .map(account -> startAccountLookup(backend, account.getAddress()))
-                                .toList()
-                                .stream())
-                .flatMap(lookup -> lookup.join().stream())
-                .filter(account -> account.getDeleted() || !account.getAliasOf().isEmpty())
-                .limit(MAX_LISTED_CONFLICT_COUNT)
-                .map(account -> account.getAliasOf().isEmpty()
-                        ? "the mailbox " + account.getAddress()
-                                + " is deleted, and its address stays reserved while the deletion can be undone"
-                        : account.getAddress() + " is an alias of " + account.getAliasOf() + "; remove the alias first")
-                .toList();
+                .toList()) {
+            List<CompletableFuture<ControlResponse>> lookups = window.stream()
+                    .map(account -> startAddressLookup(backend, account.getAddress(), Backend.SHARD_TIMEOUT))
+                    .toList();
+            for (int index = 0; index < window.size(); index++) {
+                ControlResponse response = lookups.get(index).join();
+                if (response.getHadMailbox()) {
+                    reusedAddresses.add(new Address(window.get(index).getAddress()).getComparisonKey());
+                }
+                response.getAccountsList().stream()
+                        .filter(account ->
+                                account.getDeleted() || !account.getAliasOf().isEmpty())
+                        .map(account -> account.getAliasOf().isEmpty()
+                                ? "the mailbox " + account.getAddress()
+                                        + " is deleted, and its address stays reserved while the deletion can be undone"
+                                : account.getAddress() + " is an alias of " + account.getAliasOf()
+                                        + "; remove the alias first")
+                        .forEach(conflicts::add);
+            }
+        }
+        if (!reusedAddresses.isEmpty()) {
+            // An alias names only an address, so its mail would reach the new owner.
+            listAliases().stream()
+                    .filter(alias -> reusedAddresses.contains(new Address(alias.getAliasOf()).getComparisonKey()))
+                    .forEach(alias -> conflicts.add("the earlier mailbox " + alias.getAliasOf()
+                            + " still has the alias " + alias.getAddress() + "; remove the alias first"));
+        }
         if (!conflicts.isEmpty()) {
             throw new RefusedException(
-                    FailureCode.FAILURE_CODE_ALREADY_EXISTS, "no mailbox was created: " + String.join("; ", conflicts));
+                    FailureCode.FAILURE_CODE_ALREADY_EXISTS,
+                    "no mailbox was created: "
+                            + conflicts.stream()
+                                    .limit(MAX_LISTED_CONFLICT_COUNT)
+                                    .collect(Collectors.joining("; ")));
         }
     }
 

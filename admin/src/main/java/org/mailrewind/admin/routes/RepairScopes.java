@@ -17,8 +17,7 @@ final class RepairScopes {
 
     /** Refuses a cancellation or a revert that can change no mailbox of {@code scope}. The coordinator refuses unknown ids. */
     static void checkOverlap(Backend backend, Repair repair, UndoScope scope) throws InterruptedException {
-        // Operators try a repair of verdicts on a few mailboxes first, together with its other parts.
-        if (scope.equals(UndoScope.getDefaultInstance()) || repair.hasFilterSource() || repair.hasRescan()) {
+        if (scope.equals(UndoScope.getDefaultInstance())) {
             return;
         }
         CoordinatorState operations = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
@@ -45,7 +44,7 @@ final class RepairScopes {
         return new RefusedException(
                 FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
                 subject
-                        + " outside the undo's scope, so nothing would be restored; start the undo with other values for"
+                        + " outside the undo's scope, so nothing would be restored; omit it from the repair, or start the undo with other values for"
                         + " `--mailbox` and `--domain`, or with none");
     }
 }

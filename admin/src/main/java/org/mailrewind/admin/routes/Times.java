@@ -18,20 +18,21 @@ final class Times {
 
     private static final List<DateTimeFormatter> FORMATS = List.of(
             // RFC 3339, ISO 8601 and the console
-            createFormat("uuuu-MM-dd['T'][ ]", ""),
+            createFormat("[EEE ]uuuu-MM-dd['T'][ ]", ""),
             // A Date header
-            createFormat("[EEE, ]d MMM uuuu ", ""),
+            createFormat("[EEE[,] ]d MMM uuuu ", ""),
             // An IMAP INTERNALDATE
             createFormat("d-MMM-uuuu ", ""),
-            // The output of date(1)
-            createFormat("EEE MMM d ", " uuuu"));
+            // The output of date(1) in the English locales
+            createFormat("EEE MMM d ", " uuuu"),
+            createFormat("EEE d MMM ", " uuuu"));
 
     private Times() {}
 
     static Optional<Instant> findTime(String text) {
         String normalized = text.replaceAll("\\h+", " ")
                 .strip()
-                .replaceFirst("(?i)(?<=[+-]0000) \\(?(UTC|GMT)\\)?$", "")
+                .replaceFirst("(?i)(?<=[+-]0000) (UTC|GMT)$|(?<=[+-]\\d{4}) ?\\([^()]*\\)$", "")
                 .replaceFirst("(?i)(UTC|GMT)(?=[+-])", "")
                 .replaceFirst("(?i)UTC|GMT", "Z")
                 .replaceFirst("(?<=:\\d\\d),(?=\\d)", ".");
@@ -55,7 +56,8 @@ final class Times {
         return new DateTimeFormatterBuilder()
                 .parseCaseInsensitive()
                 .appendPattern(prefixPattern)
-                .append(DateTimeFormatter.ISO_LOCAL_TIME)
+                .appendPattern("[h:mm[:ss] a]")
+                .appendOptional(DateTimeFormatter.ISO_LOCAL_TIME)
                 .appendPattern("[ ]")
                 .parseLenient()
                 .appendOffset("+HH", "Z")

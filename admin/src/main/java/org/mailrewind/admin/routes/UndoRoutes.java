@@ -127,20 +127,27 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         backend.checkFilterAvailable(request, repair.getFilterSource());
         checkTimesUsable(repair.getSince(), repair.getUntil());
         CoordinatorState state = queryUndo(getUndoId(request), 0);
-        UndoScope scope = States.findLatestUndo(state)
-                .filter(undo -> state.getOpenUndoIdsList().contains(undo.getId()))
-                .orElse(Undo.getDefaultInstance())
-                .getScope();
         backend.checkPrecondition(request, () -> {
             if (getUndoId(request) == 0) {
                 UndoConflicts.checkUnambiguous(state.getOpenUndoIdsList());
             }
-            RepairScopes.checkOverlap(backend, repair, scope);
+            // Operators preview a repair of verdicts on a few mailboxes, together with its other parts. The commit
+            // checks those.
+            if (!repair.hasFilterSource() && !repair.hasRescan()) {
+                RepairScopes.checkOverlap(backend, repair, getOpenUndo(state).getScope());
+            }
         });
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
         NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
         return change(request, change, REWIND_WAIT_MS);
+    }
+
+    /** Returns the queried undo if it is open, and otherwise the default instance. */
+    private static Undo getOpenUndo(CoordinatorState state) {
+        return States.findLatestUndo(state)
+                .filter(undo -> state.getOpenUndoIdsList().contains(undo.getId()))
+                .orElse(Undo.getDefaultInstance());
     }
 
     private JsonNode replay(Request request) throws InterruptedException {
@@ -154,6 +161,13 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         Fields fields =
                 request.readFields("skip", ALLOW_UNAVAILABLE, "repair_revision", "active_filter_version", "stage");
         ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
+        CoordinatorState state = queryUndo(getUndoId(request), 0);
+        Undo undo = getOpenUndo(state);
+        if (undo.getState() == UndoState.UNDO_STATE_REPLAYED
+                && (getUndoId(request) != 0 || state.getOpenUndoIdsCount() == 1)) {
+            backend.checkPrecondition(
+                    request, () -> RepairScopes.checkOverlap(backend, undo.getRepair(), undo.getScope()));
+        }
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
         if (backend.hasReachedLevel3()) {
             fields.findCount("active_filter_version").ifPresent(commit::setActiveFilterVersion);

@@ -24,8 +24,8 @@
 /**
  * @typedef {{time: string, signal: string, symbol?: string, domain: string | null, before: number,
  *   after: number}} IncidentChange
- * @typedef {{start: string, end: string | null, cause: string, to: string, rescan_if?: string, command: string,
- *   changes: IncidentChange[]}} Incident
+ * @typedef {{start: string, end: string | null, cause: string, to: string, until?: string, rescan_if?: string,
+ *   command: string, changes: IncidentChange[]}} Incident
  */
 
 /**
@@ -127,7 +127,7 @@
 /**
  * @typedef {{mailbox: string, email_id: string, time: string, sender: string, message_id: string, subject: string,
  *   verdict: {folder: string}[], filter_version: number, duplicate: boolean, folders: string[],
- *   from: string, recipient: string, events_omitted: number, events: Verb[]}} Trace
+ *   from: string, recipient: string, events_omitted: number, events: Verb[], user_filter: string | null}} Trace
  */
 
 /**

@@ -35,7 +35,7 @@ function renderTrace(trace) {
     ["Envelope recipient", trace.recipient],
     ["Message-ID", trace.message_id || "None"],
     ["EMAILID", trace.email_id],
-    ["Filter", `v${trace.filter_version}`],
+    ["Filter", `v${trace.filter_version}${trace.user_filter ? `, then ${trace.user_filter}` : ""}`],
   ];
   return details(
     "trace",
@@ -46,7 +46,7 @@ function renderTrace(trace) {
       span("user-text", trace.mailbox),
       renderFolders(
         trace.verdict.map(({ folder }) => folder),
-        "discarded",
+        trace.user_filter ? "no copy, by the user's script" : "discarded",
       ),
       renderFolders(trace.folders, "absent"),
     ),

@@ -53,6 +53,8 @@ class RouterTest {
                 .isEqualTo(200);
         assertThat(getStatus(HttpMethod.POST, Router.API_PREFIX + "/purges?id=1&dry_run=true", "admin-secret"))
                 .isEqualTo(400);
+        assertThat(getStatus(HttpMethod.POST, Router.API_PREFIX + "/purges?id=", "admin-secret"))
+                .isEqualTo(400);
     }
 
     private int getStatus(String path, String secret) {

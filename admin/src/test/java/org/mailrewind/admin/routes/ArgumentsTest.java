@@ -41,6 +41,11 @@ class ArgumentsTest {
         "'Sun, 01 Mar 2026 04:41:08 -0100', 2026-03-01T05:41:08Z",
         "01-Mar-2026 04:41:08 +0000, 2026-03-01T04:41:08Z",
         "Sun Mar  1 04:41:08 UTC 2026, 2026-03-01T04:41:08Z",
+        "Sun Mar  1 04:41:08 PM UTC 2026, 2026-03-01T16:41:08Z",
+        "Sun 01 Mar 2026 12:41:08 AM UTC, 2026-03-01T00:41:08Z",
+        "Sun  1 Mar 04:41:08 UTC 2026, 2026-03-01T04:41:08Z",
+        "Sun 2026-03-01 04:41:08 UTC, 2026-03-01T04:41:08Z",
+        "'Sun, 1 Mar 2026 05:41:08 +0100 (CET)', 2026-03-01T04:41:08Z",
         "FILTER:7, filter:7"
     })
     void parsesPoints(String text, String expected) {

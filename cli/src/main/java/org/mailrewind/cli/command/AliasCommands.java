@@ -3,8 +3,6 @@ package org.mailrewind.cli.command;
 import static org.mailrewind.cli.output.Text.formatTable;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
@@ -47,16 +45,8 @@ final class AliasCommands extends BaseCommand {
 
     @Command(name = "list", description = "List the aliases.")
     void listAliases() throws IOException, InterruptedException {
-        ObjectNode result = Json.createObject();
-        ArrayNode aliases = result.putArray("aliases");
-        for (JsonNode account :
-                getClient().getAllPages(Resource.of("mailboxes"), "mailboxes").path("mailboxes")) {
-            if (account.hasNonNull("alias_of")) {
-                aliases.addObject()
-                        .put("alias", account.path("address").asText())
-                        .put("mailbox", account.path("alias_of").asText());
-            }
-        }
-        printResult(result, _ -> formatTable(aliases, "alias", "mailbox"));
+        printResult(
+                getClient().get(Resource.of("aliases")),
+                result -> formatTable(result.path("aliases"), "alias", "mailbox"));
     }
 }

@@ -196,6 +196,9 @@ final class ClusterCommands extends BaseCommand {
                     "Forget a drained storage node or a stopped front-end. A local node is stopped; its data stays.")
     void removeNode(@Parameters(paramLabel = "NAME", description = NAME_DESCRIPTION) String name)
             throws IOException, InterruptedException {
+        if (isLocal()) {
+            openLocalCluster().stopIfFrontend(name);
+        }
         ObjectNode status = getClient().delete(Resource.of("cluster", "nodes", name));
         if (isLocal()) {
             openLocalCluster().removeNode(name);

@@ -72,9 +72,18 @@ final class MessageCommands extends BaseCommand {
                         : "");
     }
 
+    private static String formatVerdict(JsonNode targets) {
+        return targets.isEmpty() ? "discard" : formatValue(targets);
+    }
+
     private static String formatTrace(JsonNode trace) {
         ObjectNode view = trace.deepCopy();
-        view.put("verdict", trace.path("verdict").isEmpty() ? "discard" : formatValue(trace.path("verdict")));
+        view.put(
+                "verdict",
+                trace.hasNonNull("user_filter")
+                        ? formatVerdict(trace.path("site_verdict")) + ", then " + formatVerdict(trace.path("verdict"))
+                                + " by " + formatValue(trace.path("user_filter"))
+                        : formatVerdict(trace.path("verdict")));
         view.put("now_in", trace.path("folders").isEmpty() ? "no folder" : formatValue(trace.path("folders")));
         long omittedCount = trace.path("events_omitted").asLong();
         return formatFields(

@@ -184,6 +184,14 @@ public final class LocalCluster {
         }
     }
 
+    /** A running front-end would register again after its removal. */
+    public void stopIfFrontend(String name) throws IOException, InterruptedException {
+        NodeConfiguration node = nodes.get(name);
+        if (node != null && node.role() == NodeConfiguration.Role.FRONTEND) {
+            stopNode(name);
+        }
+    }
+
     /** Returns the cluster's own status, completed with what this machine knows of each node. */
     public ObjectNode getStatus() throws IOException, InterruptedException {
         Map<String, ProcessHandle> running = processes.findProcesses();

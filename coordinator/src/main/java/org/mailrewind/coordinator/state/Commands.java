@@ -49,10 +49,12 @@ public final class Commands {
      * The state after a command, and the answer to its sender.
      *
      * @param undoEffects the audit entries that the command added besides its own
+     * @param isRepeat the answer is the stored result of an earlier attempt
      */
-    public record Outcome(CoordinatorState state, CoordinatorResponse response, List<AuditEntry> undoEffects) {
+    public record Outcome(
+            CoordinatorState state, CoordinatorResponse response, List<AuditEntry> undoEffects, boolean isRepeat) {
         Outcome(CoordinatorState state, CoordinatorResponse response) {
-            this(state, response, List.of());
+            this(state, response, List.of(), false);
         }
     }
 
@@ -67,7 +69,7 @@ public final class Commands {
                         before.getStoredResultsList(),
                         result -> result.getIdempotencyKey().equals(key));
         if (stored.isPresent()) {
-            return new Outcome(before, createResponse(stored.get()));
+            return new Outcome(before, createResponse(stored.get()), List.of(), true);
         }
 
         long timeMs = command.getOrigin().getTimeMs();
@@ -102,7 +104,7 @@ public final class Commands {
                                         entry -> List.of(entry.getAction(), entry.getSubtype())));
             }
             Outcome outcome = storeResult(state, command, result, firstLevel);
-            return new Outcome(outcome.state(), outcome.response(), undoEffects);
+            return new Outcome(outcome.state(), outcome.response(), undoEffects, false);
         } catch (RefusedException refusal) {
             // A delayed attempt of this request could otherwise succeed after its sender has been told of the refusal.
             result.setFailure(refusal.getFailure());
@@ -169,6 +171,9 @@ public final class Commands {
 
     /** Describes the audit entries of {@code command} for the node's log, which also gets a refused command. */
     static List<String> describeOutcome(Command command, Outcome outcome) {
+        if (outcome.isRepeat()) {
+            return List.of();
+        }
         CoordinatorResponse response = outcome.response();
         Optional<AuditEntry> ownEntry = AuditEntries.describe(command, response.getId())
                 .map(entry -> entry.setOrigin(command.getOrigin()).build());

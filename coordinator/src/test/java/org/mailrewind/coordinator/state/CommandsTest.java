@@ -575,6 +575,8 @@ class CommandsTest extends CommandsFixture {
         assertThat(state.getAuditEntriesList())
                 .extracting(entry -> entry.getOrigin().getActor() + ": " + entry.getAction())
                 .containsExactly("alice: filter set");
+        assertThat(Commands.describeOutcome(command.build(), Commands.apply(state, command.build())))
+                .isEmpty();
     }
 
     @Test

@@ -50,6 +50,9 @@ import org.mailrewind.store.StoredMailbox;
 /** The reads of the control API. Each page takes a bounded time. */
 public final class ControlQueries {
     private static final int ACCOUNT_PAGE_SIZE = 2000;
+
+    /** The accounts that one page of aliases examines. An alias needs no read besides its account. */
+    private static final int ALIAS_PAGE_SIZE = 10_000;
     /** Limits a page to about 5,000 entries. */
     private static final long HISTORY_ENTRY_COST_ROWS = 40;
 
@@ -86,15 +89,21 @@ public final class ControlQueries {
 
     private static ControlResponse listAccounts(ShardReader shard, ListAccounts request, ByteString page) {
         ControlResponse.Builder response = ControlResponse.newBuilder();
+        int pageSize = request.getAliasesOnly() ? ALIAS_PAGE_SIZE : ACCOUNT_PAGE_SIZE;
         List<StoredAccount> accounts;
         if (request.getAddress().isEmpty()) {
             PageToken start = PageToken.parse(page);
-            accounts = shard.listAccounts(start == null ? null : start.mailbox(), ACCOUNT_PAGE_SIZE);
+            accounts = shard.listAccounts(start == null ? null : start.mailbox(), pageSize);
         } else {
-            StoredAccount account = shard.findAccount(MailboxId.of(new Address(request.getAddress())));
+            MailboxId id = MailboxId.of(new Address(request.getAddress()));
+            StoredAccount account = shard.findAccount(id);
+            response.setHadMailbox(account == null && shard.findHead(id) != null);
             accounts = account == null ? List.of() : List.of(account);
         }
         for (StoredAccount account : accounts) {
+            if (request.getAliasesOnly() && !account.isAlias()) {
+                continue;
+            }
             if (!request.getDomain().isEmpty()
                     && !DomainNames.areEqual(
                             new Address(account.address()).getDomain(),
@@ -109,7 +118,7 @@ public final class ControlQueries {
                         Account.newBuilder().setAddress(account.address()).setAliasOf(account.aliasOf()));
             }
         }
-        if (accounts.size() == ACCOUNT_PAGE_SIZE) {
+        if (accounts.size() == pageSize) {
             response.setNextPage(new PageToken(accounts.getLast().id(), PageToken.MAILBOX_END).toBytes());
         }
         return response.build();

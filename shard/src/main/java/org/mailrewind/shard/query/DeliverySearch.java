@@ -75,7 +75,9 @@ final class DeliverySearch {
     }
 
     private boolean matchesRecord(HistoryRecord record) {
+        // The repeat after a refused forward is an event of its delivery.
         return record.getVerb().hasDeliver()
+                && !record.getVerb().getDeliver().getFollowsRefusal()
                 && (request.getUntilMs() == 0 || record.getTimeMs() <= request.getUntilMs());
     }
 

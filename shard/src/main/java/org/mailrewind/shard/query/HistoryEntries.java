@@ -178,11 +178,13 @@ final class HistoryEntries {
     }
 
     private static String describeUserFilter(Deliver deliver) {
-        if (!deliver.hasUserFilter() || deliver.getDuplicate()) {
-            return "";
-        }
-        UserFilterRun run = deliver.getUserFilter();
-        StringBuilder text = new StringBuilder(", then the user's script");
+        return deliver.hasUserFilter() && !deliver.getDuplicate()
+                ? ", then " + describeRun(deliver.getUserFilter())
+                : "";
+    }
+
+    static String describeRun(UserFilterRun run) {
+        StringBuilder text = new StringBuilder("the user's script");
         if (!run.getError().isEmpty()) {
             text.append(", which failed: ").append(run.getError());
         }

@@ -34,8 +34,9 @@ final class RecentDeliveries {
     private RecentDeliveries() {}
 
     static boolean mayBeRepeat(StoredMailbox mailbox, CheckRecipient check) {
-        // Below that level the delivery checks no quota.
-        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+        // Below that level the delivery checks no quota. A check without a key, as of the socketmap, has no
+        // transaction.
+        if (check.getDeferralKey().isEmpty() || !mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
             return false;
         }
         SizeRange sizes = SizeRange.of(check);

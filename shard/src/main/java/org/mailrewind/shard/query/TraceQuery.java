@@ -20,6 +20,7 @@ import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
@@ -131,6 +132,12 @@ final class TraceQuery {
                 .setVerdict(deliver.getVerdict())
                 .setFilterVersion(deliver.getFilterVersion())
                 .setDuplicate(deliver.getDuplicate()));
+        if (deliver.hasUserFilter() && !deliver.getDuplicate()) {
+            email.traces
+                    .getLast()
+                    .setSiteVerdict(Deliveries.getSiteVerdict(deliver))
+                    .setUserFilter(HistoryEntries.describeRun(deliver.getUserFilter()));
+        }
     }
 
     /** A sender decides the length of {@code text}, and one result has up to 10,000 traces. */

@@ -158,6 +158,13 @@ class DeliveryTest extends ShardFixture {
 
         checkRecipient("bob@example.net", sizeBytes - 10);
         checkRecipient("bob@example.net", 0);
+        MailboxRequest lookup = Requests.start()
+                .setCheckRecipient(CheckRecipient.newBuilder().setSizeBytes(1).setSender("bob@example.net"))
+                .build();
+        assertThatThrownBy(() -> shard.readMailbox(
+                        mailbox -> MailboxQueries.answer(mailbox.getShard(), mailbox.getId(), lookup)))
+                .as("a check without a transaction")
+                .hasMessageContaining("quota");
         assertRecipientRefused("carol@example.net", sizeBytes);
         assertRecipientRefused("bob@example.net", sizeBytes + 5000);
 

@@ -3,6 +3,7 @@ package org.mailrewind.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.cli.api.Resource;
+import org.mailrewind.systemtests.fixture.Emails;
+import org.mailrewind.systemtests.fixture.MailClient;
 import org.mailrewind.systemtests.fixture.TestCluster;
 import org.mailrewind.systemtests.fixture.Transcript;
 
@@ -219,6 +222,49 @@ class ManageSieveIT {
         assertThat(importWithActiveScript("")).isEqualTo("b");
         CLUSTER.run("sieve", "deactivate", user);
         assertThat(importWithActiveScript("a")).isEmpty();
+    }
+
+    @Test
+    void scriptAndFolderThatALaterImportHasTooOutlastTheFirstOnesCancellation() throws Exception {
+        Files.createDirectories(directory.resolve("Maildir/cur"));
+        Path folder = Files.createDirectories(directory.resolve("Maildir/.Lists/cur"));
+        Files.writeString(folder.resolve("1600000000.M1P1.host:2,S"), Emails.build(user, "Shared"));
+        Files.writeString(directory.resolve(".sieve"), "keep;");
+        JsonNode first = CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+        JsonNode second = CLUSTER.run("mailbox", "import", user, "--maildir", directory + "/Maildir");
+
+        CLUSTER.run(
+                "undo",
+                "run",
+                "--yes",
+                "--to",
+                first.get("rewind_point").asText(),
+                "--cancel-operation",
+                first.get("operation_id").asText());
+
+        JsonNode scripts = CLUSTER.run("sieve", "list", user);
+        assertThat(scripts.findValuesAsText("active")).containsExactly("true");
+        assertThat(scripts.get("has_local_choice").asBoolean()).isFalse();
+        try (MailClient client = CLUSTER.login(user)) {
+            assertThat(client.listSubjects("Lists")).containsExactly("Shared");
+        }
+        Resource matches = Resource.of("mailboxes", user, "matches")
+                .with("operation_id", second.get("operation_id").asText())
+                .with("folder", "Lists")
+                .with("uids", "1,2");
+        assertThat(CLUSTER.createAdminClient()
+                        .post(matches, Json.createObject())
+                        .get("missing_uids"))
+                .hasToString("[2]");
+    }
+
+    @Test
+    void traceTellsTheUsersDiscardFromTheSiteFilters() throws Exception {
+        CLUSTER.run("sieve", "put", user, CLUSTER.writeFile("discard;"), "--name", "a", "--activate");
+        CLUSTER.deliver(user, "Invoice");
+
+        assertThat(CLUSTER.execute("message", "trace", "--recipient", user).stdout())
+                .containsPattern("INBOX.*, then discard by the user's script");
     }
 
     @Test

@@ -103,7 +103,12 @@ class OperatorMistakesIT {
         checkRefused(cause, "undo", "run", "--yes", point, cancellation, "--mailbox", other);
         CLUSTER.run("undo", "rewind", point, "--mailbox", other);
         checkRefused(cause, "undo", "repair", cancellation);
+        String filter = "--filter=" + CLUSTER.writeFile("keep;");
+        CLUSTER.run("undo", "repair", cancellation, filter);
+        CLUSTER.run("undo", "replay");
+        checkRefused(cause, "undo", "commit");
         CLUSTER.run("undo", "abort");
+        checkRefused(cause, "undo", "run", "--yes", point, cancellation, filter, "--mailbox", other);
 
         String revert = "--revert-undo="
                 + CLUSTER.run("undo", "run", "--yes", point, cancellation, "--mailbox", purged)

@@ -89,14 +89,19 @@ class UndoRetentionIT {
             CLUSTER.deliver(address, "previous owner's");
             user.runCommands("SELECT INBOX", "STORE 1 +FLAGS.SILENT \\Deleted", "EXPUNGE");
         }
+        CLUSTER.run("alias", "add", "private-" + address, address);
         admin.delete(Resource.of("mailboxes", address));
         assertThatThrownBy(() -> admin.post(restores, Json.createObject())).hasMessageContaining("deleted");
         String passwdFile = CLUSTER.writeFile(address + ":{PLAIN}" + TestCluster.PASSWORD);
         waitUntil(
-                "the address is free",
-                () -> CLUSTER.execute("mailbox", "create", "--passwd-file", passwdFile)
-                                .exitStatus()
-                        == 0);
+                "the mailbox has expired",
+                () -> CLUSTER.execute("mailbox", "show", address).exitStatus() != 0);
+        assertThat(CLUSTER.execute("mailbox", "create", "--passwd-file", passwdFile)
+                        .stderr())
+                .contains("still has the alias private-" + address);
+        assertThat(CLUSTER.run("alias", "list").findValuesAsText("mailbox")).containsExactly(address);
+        CLUSTER.run("alias", "remove", "private-" + address);
+        CLUSTER.run("mailbox", "create", "--passwd-file", passwdFile);
 
         assertThat(admin.post(restores, Json.createObject())
                         .get("messages_restored")
