@@ -172,9 +172,9 @@ public final class StorageEngine implements AutoCloseable {
         // Otherwise the blocks of files that a compaction has replaced stay cached until the cache is full.
         properties.setProperty("uncache_aggressiveness", "300");
         // A memtable remembers where it last inserted for each mailbox or META tag, which saves most of the skip-list
-        // search (journal/design/store-layout.md).
+        // search (journal/design/store-layout.md). A batch's STATE rows ascend, so one hint serves them all.
         properties.setProperty(
-                "memtable_insert_with_hint_prefix_extractor", "fixed:" + (family == Family.META ? 1 : Long.BYTES));
+                "memtable_insert_with_hint_prefix_extractor", family == Family.STATE ? "capped:0" : "fixed:" + (family == Family.META ? 1 : Long.BYTES));
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 
