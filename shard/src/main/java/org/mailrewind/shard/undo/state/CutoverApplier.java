@@ -32,7 +32,7 @@ public final class CutoverApplier {
                 .setParts(CutoverParts.newBuilder()
                         .setUndo(undo)
                         .addAllParts(parts)
-                        .setTotals(sumTotals(parts)))
+                        .setSerializedTotals(sumTotals(parts).toByteString()))
                 .build();
     }
 
@@ -68,8 +68,17 @@ public final class CutoverApplier {
                         case STALE -> CutoverOutcome.CONFLICT;
                     });
         }
-        if (!effectiveParts.isEmpty()) {
-            boolean isComplete = effectiveParts.size() == command.getPartsCount();
+        if (effectiveParts.isEmpty()) {
+            return outcomes;
+        }
+        boolean isComplete = effectiveParts.size() == command.getPartsCount();
+        if (command.hasSerializedTotals()) {
+            UndoRows.appendResults(
+                    transaction,
+                    state.getSlot(),
+                    effectiveParts.size(),
+                    isComplete ? List.of(command.getSerializedTotals()) : effectiveParts.stream().map(CutoverPart::getTotals).toList());
+        } else {
             addResults(
                     transaction,
                     state.getSlot(),

@@ -1,5 +1,9 @@
 package org.mailrewind.shard.undo.state;
 
+import org.mailrewind.shard.proto.StepResultsOrBuilder;
+import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.client.UndoTotalsBuilder;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -31,6 +35,9 @@ public final class UndoRows {
 
     /** An ended state only answers repeated directives and suppresses delayed ones. */
     private static final int MAX_ENDED_STATE_COUNT = 256;
+
+    /** Bounds what each command of a commit writes again, beyond the sum so far. */
+    private static final int MAX_UNSUMMED_BYTES = 16 << 10;
 
     private static final ByteString OPEN_STATE_PREFIX = ByteString.copyFromUtf8("O");
     private static final ByteString COMMITTING_STATE_PREFIX = ByteString.copyFromUtf8("C");
@@ -168,6 +175,38 @@ public final class UndoRows {
     }
 
     public static StepResults readResults(ShardReader reader, long slot) {
+        StepResults stored = readStoredResults(reader, slot);
+        return stored.getUnsummedTotalsCount() == 0
+                ? stored
+                : stored.toBuilder().clearUnsummedTotals().setTotals(sumTotals(stored)).build();
+    }
+
+    /** Adds serialized {@code UndoTotals} to the results. Summing them one command at a time would cost as much as five cutovers. */
+    static void appendResults(ShardTransaction transaction, long slot, int mailboxCount, List<ByteString> totals) {
+        StepResults.Builder results = readStoredResults(transaction.getReader(), slot).toBuilder();
+        results.setMailboxCount(results.getMailboxCount() + mailboxCount);
+        for (ByteString added : totals) {
+            // A copy, because the cached record would otherwise retain the command's whole entry.
+            results.addUnsummedTotals(UnsafeByteOperations.unsafeWrap(added.toByteArray()));
+        }
+        int sizeBytes = 0;
+        for (int index = 1; index < results.getUnsummedTotalsCount(); index++) {
+            sizeBytes += results.getUnsummedTotals(index).size();
+        }
+        if (sizeBytes > MAX_UNSUMMED_BYTES) {
+            ByteString sum = sumTotals(results).toByteString();
+            results.clearTotals().clearUnsummedTotals().addUnsummedTotals(sum);
+        }
+        writeResults(transaction, slot, results.build());
+    }
+
+    private static UndoTotals sumTotals(StepResultsOrBuilder results) {
+        UndoTotalsBuilder sum = new UndoTotalsBuilder().add(results.getTotals());
+        results.getUnsummedTotalsList().forEach(bytes -> sum.add(parse(UndoTotals.parser(), bytes)));
+        return sum.build();
+    }
+
+    private static StepResults readStoredResults(ShardReader reader, long slot) {
         return Objects.requireNonNullElse(
                 reader.findExtensionRecord(getResultsKey(slot), row -> parse(StepResults.parser(), row)),
                 StepResults.getDefaultInstance());
