@@ -174,7 +174,8 @@ public final class StorageEngine implements AutoCloseable {
         // A memtable remembers where it last inserted for each mailbox or META tag, which saves most of the skip-list
         // search (journal/design/store-layout.md). A batch's STATE rows ascend, so one hint serves them all.
         properties.setProperty(
-                "memtable_insert_with_hint_prefix_extractor", family == Family.STATE ? "capped:0" : "fixed:" + (family == Family.META ? 1 : Long.BYTES));
+                "memtable_insert_with_hint_prefix_extractor",
+                family == Family.STATE ? "capped:0" : "fixed:" + (family == Family.META ? 1 : Long.BYTES));
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties);
     }
 

@@ -77,7 +77,11 @@ public final class CutoverApplier {
                     transaction,
                     state.getSlot(),
                     effectiveParts.size(),
-                    isComplete ? List.of(command.getSerializedTotals()) : effectiveParts.stream().map(CutoverPart::getTotals).toList());
+                    isComplete
+                            ? List.of(command.getSerializedTotals())
+                            : effectiveParts.stream()
+                                    .map(CutoverPart::getTotals)
+                                    .toList());
         } else {
             addResults(
                     transaction,

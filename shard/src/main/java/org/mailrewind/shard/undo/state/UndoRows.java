@@ -1,13 +1,10 @@
 package org.mailrewind.shard.undo.state;
 
-import org.mailrewind.shard.proto.StepResultsOrBuilder;
-import org.mailrewind.client.proto.UndoTotals;
-import org.mailrewind.client.UndoTotalsBuilder;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +13,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.ShardTransaction;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
+import org.mailrewind.shard.proto.StepResultsOrBuilder;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.ShardReader;
 
@@ -178,11 +178,15 @@ public final class UndoRows {
         StepResults stored = readStoredResults(reader, slot);
         return stored.getUnsummedTotalsCount() == 0
                 ? stored
-                : stored.toBuilder().clearUnsummedTotals().setTotals(sumTotals(stored)).build();
+                : stored.toBuilder()
+                        .clearUnsummedTotals()
+                        .setTotals(sumTotals(stored))
+                        .build();
     }
 
     /** Adds serialized {@code UndoTotals} to the results. Summing them one command at a time would cost as much as five cutovers. */
-    static void appendResults(ShardTransaction transaction, long slot, int mailboxCount, List<ByteString> totals) {
+    public static void appendResults(
+            ShardTransaction transaction, long slot, int mailboxCount, List<ByteString> totals) {
         StepResults.Builder results = readStoredResults(transaction.getReader(), slot).toBuilder();
         results.setMailboxCount(results.getMailboxCount() + mailboxCount);
         for (ByteString added : totals) {

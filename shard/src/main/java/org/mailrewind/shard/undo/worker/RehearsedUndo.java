@@ -113,7 +113,9 @@ public final class RehearsedUndo {
                     .getPartsList();
             ByteString command =
                     CutoverApplier.createCommand(plan.getUndo(), parts).toByteString();
-            return UndoRows.parse(UndoTotals.parser(), UndoRows.parse(UndoCommand.parser(), command).getParts().getSerializedTotals());
+            return UndoRows.parse(
+                    UndoTotals.parser(),
+                    UndoRows.parse(UndoCommand.parser(), command).getParts().getSerializedTotals());
         } finally {
             cache.close();
         }
