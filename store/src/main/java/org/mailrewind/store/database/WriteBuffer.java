@@ -20,7 +20,6 @@ import org.mailrewind.store.kv.MergingCursor;
 import org.mailrewind.store.kv.Rows;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.ValuePointer;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -51,9 +50,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
 
     /** How many of {@link #unindexedWrites} precede the savepoint. */
     private int savedUnindexedCount;
-
-    /** An upper bound of the size of the keys and values in {@link #unindexedWrites}. */
-    private int unindexedBytes;
 
     private final LongSet deferredPrefixes = new LongOpenHashSet();
 
@@ -159,7 +155,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     private void add(Family family, Write write) {
         if (isDeferred(family, write.key())) {
             unindexedWrites.add(write);
-            unindexedBytes += write.key().length + (write.value() == null ? 0 : write.value().length);
         } else {
             indexWrite(family, write);
         }
@@ -186,7 +181,6 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         deferredPrefixes.clear();
         unindexedWrites.clear();
         savedUnindexedCount = 0;
-        unindexedBytes = 0;
     }
 
     /** Marks the state that {@link #rollBack} returns to. */
@@ -222,26 +216,15 @@ public final class WriteBuffer implements Rows, AutoCloseable {
     public void commit() {
         generation.checkInService();
         segments.commit();
-        BatchEncoder batch = new BatchEncoder(
-                writesByFamily.stream().mapToInt(Map::size).sum(), unindexedWrites.size(), unindexedBytes);
+        BatchEncoder batch = new BatchEncoder();
         for (Family family : Family.values()) {
-            NavigableMap<byte[], Write> writes = getWrites(family);
-            if (writes.isEmpty()) {
-                continue;
-            }
-            ColumnFamilyHandle handle = generation.getHandle(family);
-            int familyId = handle.getID();
-            for (Write write : writes.values()) {
-                if (family == Family.STATE) {
-                    batch.addInOrder(familyId, write.key(), write.value());
-                } else {
-                    batch.add(handle, familyId, write.key(), write.value());
-                }
+            if (!getWrites(family).isEmpty()) {
+                batch.addWrites(
+                        family, generation.getHandle(family), getWrites(family).values());
             }
         }
-        int stateFamilyId = generation.getHandle(Family.STATE).getID();
-        for (Write write : unindexedWrites) {
-            batch.addInOrder(stateFamilyId, write.key(), write.value());
+        if (!unindexedWrites.isEmpty()) {
+            batch.addWrites(Family.STATE, generation.getHandle(Family.STATE), unindexedWrites);
         }
         generation.stateCache.updateAll(getWrites(Family.STATE).values());
         generation.stateCache.updateAll(unindexedWrites);
