@@ -58,6 +58,11 @@ final class ReplicaContext implements ShardContext {
     }
 
     @Override
+    public boolean hasRecentLongBatch() {
+        return replica.hasRecentLongBatch();
+    }
+
+    @Override
     public CompletableFuture<Void> readBarrier() {
         return replica.readBarrier();
     }

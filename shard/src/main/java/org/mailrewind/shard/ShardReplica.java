@@ -213,6 +213,10 @@ final class ShardReplica implements ServingReplica, MaintainedReplica, Scrubber.
         }
     }
 
+    boolean hasRecentLongBatch() {
+        return stateMachine.hasRecentLongBatch();
+    }
+
     @Override
     public ShardView openBulkView() {
         return new ShardView(database.openBulkSnapshot(), stateMachine.getReplaySegments());

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     /** A RENAME that was logged below level 3 can take a large part of the heap, so the shards of a node take turns. */
     private static final Object UNBOUNDED_RENAME_LOCK = new Object();
+
+    private static final long LONG_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
     /** Observes the state machine, on the apply thread. */
     public interface Listener extends ChangeListener {
@@ -125,6 +128,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     private CommandApplier applier;
     private volatile Executor writeRetrier = Runnable::run;
     private long batchResponseBytes;
+    private boolean isInBatch;
+    private long batchStartNanos;
+    private volatile long longBatchExpiryNanos = System.nanoTime();
 
     /** Whether the running checkpoint may hold part of an entry, although a peer may be too old to resume it. */
     private volatile boolean isCheckpointIncompatible;
@@ -143,6 +149,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         return shard.getReplaySegments();
     }
 
+    /** Returns whether a batch of over {@link #LONG_BATCH_NANOS} has ended within twice that time. Any thread may call this. */
+    public boolean hasRecentLongBatch() {
+        return System.nanoTime() - longBatchExpiryNanos < 0;
+    }
+
     /** Call it only while the Raft group does not run. */
     public ShardReader getStoppedState() {
         return shard;
@@ -155,6 +166,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
 
     @Override
     public List<Object> apply(long index, ByteString bytes, @Nullable Entry attachment) {
+        if (!isInBatch) {
+            isInBatch = true;
+            batchStartNanos = System.nanoTime();
+        }
         Entry entry = attachment != null ? attachment : LogRecords.parseRecord(Entry.parser(), bytes);
         shard.raiseFeatureLevel(LogRecords.parseFeatureLevel(entry.getFeatureLevel()));
         if (shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)
@@ -273,6 +288,11 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         batchResponseBytes = 0;
         commitWrites(lastIndex, 0);
         listener.onCommit(shard);
+        long nowNanos = System.nanoTime();
+        if (isInBatch && nowNanos - batchStartNanos > LONG_BATCH_NANOS) {
+            longBatchExpiryNanos = nowNanos + 2 * LONG_BATCH_NANOS;
+        }
+        isInBatch = false;
     }
 
     @Override

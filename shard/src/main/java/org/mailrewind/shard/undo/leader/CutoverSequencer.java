@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.CutoverPart;
@@ -13,24 +12,20 @@ import org.mailrewind.shard.undo.state.CutoverOutcome;
 
 /**
  * Logs a shard's parts, many to a command. Live requests queue behind a command on the apply thread, so commands are
- * small, and their number in the log follows their round trip. Their rate follows that of the paced workers that build the parts.
+ * small, and a {@link CommandWindow} limits their number in the log. Their rate follows that of the paced workers that build the parts.
  */
 final class CutoverSequencer {
     private static final int MAX_COMMAND_ROW_COUNT = 1536;
     private static final int MAX_COMMAND_BYTES = 128 << 10;
-    private static final int MIN_WINDOW_COMMAND_COUNT = 2;
-    private static final int MAX_WINDOW_COMMAND_COUNT = 12;
-    /** Several times what applying a full command takes, so a window's commands add only a fraction to a round trip. */
-    private static final long ROUND_TRIP_NANOS_PER_COMMAND = TimeUnit.MILLISECONDS.toNanos(6);
 
     private final StepContext step;
     private final BiConsumer<MailboxId, CutoverOutcome> listener;
     private final BiConsumer<MailboxId, Throwable> failureListener;
     private final Deque<CutoverPart> waiting = new ArrayDeque<>();
+    private final CommandWindow window = new CommandWindow();
     private long waitingRowCount;
     private long waitingBytes;
     private int pendingCommandCount;
-    private int windowCommandCount = MIN_WINDOW_COMMAND_COUNT;
 
     CutoverSequencer(
             StepContext step,
@@ -49,7 +44,7 @@ final class CutoverSequencer {
 
     /** Returns whether the next commands are full. Further parts would only wait, and be likelier to conflict. */
     boolean isFull() {
-        return fillsCommands(MIN_WINDOW_COMMAND_COUNT);
+        return fillsCommands(CommandWindow.MIN_COMMAND_COUNT);
     }
 
     private boolean fillsCommands(long commandCount) {
@@ -61,15 +56,9 @@ final class CutoverSequencer {
     void logWaitingParts() {
         while (pendingCommandCount == 0
                 ? !waiting.isEmpty()
-                : pendingCommandCount < windowCommandCount && fillsCommands(1)) {
+                : pendingCommandCount < window.getCommandCount() && fillsCommands(1)) {
             logParts(takeParts());
         }
-    }
-
-    /** Returns how many commands may be pending, so that a long round trip does not limit their rate. */
-    private static int computeWindow(long roundTripNanos) {
-        return Math.clamp(
-                roundTripNanos / ROUND_TRIP_NANOS_PER_COMMAND, MIN_WINDOW_COMMAND_COUNT, MAX_WINDOW_COMMAND_COUNT);
     }
 
     private void logParts(List<CutoverPart> parts) {
@@ -110,7 +99,8 @@ final class CutoverSequencer {
 
     private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes, long startNanos) {
         pendingCommandCount--;
-        windowCommandCount = computeWindow(step.resources().pacer().getNanos() - startNanos);
+        window.onCommandApplied(
+                step.resources().pacer().getNanos() - startNanos, step.shard().hasRecentLongBatch());
         for (int index = 0; index < parts.size(); index++) {
             listener.accept(new MailboxId(parts.get(index).getMailbox()), outcomes.get(index));
         }

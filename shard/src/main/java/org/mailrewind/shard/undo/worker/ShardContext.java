@@ -28,6 +28,11 @@ public interface ShardContext {
      */
     CompletableFuture<List<CutoverOutcome>> propose(ByteString command);
 
+    /** Returns whether this replica has just applied a batch that delayed live writes noticeably. */
+    default boolean hasRecentLongBatch() {
+        return false;
+    }
+
     /** Completes once a new view holds every entry committed before this call. */
     CompletableFuture<Void> readBarrier();
 

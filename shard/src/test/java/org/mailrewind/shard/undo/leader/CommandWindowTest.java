@@ -1,0 +1,32 @@
+package org.mailrewind.shard.undo.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class CommandWindowTest {
+    private final CommandWindow window = new CommandWindow();
+
+    @Test
+    void windowFollowsTheRoundTrip() {
+        assertThat(applyCommands(1, false)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
+        assertThat(applyCommands(20, false)).isEqualTo(5);
+        assertThat(applyCommands(500, false)).isEqualTo(CommandWindow.MAX_COMMAND_COUNT);
+        assertThat(applyCommands(1, false)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
+    }
+
+    @Test
+    void slowApplyThreadShrinksTheWindow() {
+        applyCommands(500, false);
+
+        assertThat(applyCommands(500, true)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
+    }
+
+    private int applyCommands(long roundTripMs, boolean isApplyDelayed) {
+        for (int count = 0; count < CommandWindow.MAX_COMMAND_COUNT; count++) {
+            window.onCommandApplied(TimeUnit.MILLISECONDS.toNanos(roundTripMs), isApplyDelayed);
+        }
+        return window.getCommandCount();
+    }
+}
