@@ -1,6 +1,8 @@
 package org.mailrewind.store;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -84,6 +86,9 @@ public final class Keys {
 
     public static final byte[] EMPTY_VALUE = new byte[0];
 
+    private static final VarHandle MAILBOX_ID =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private Keys() {}
 
     static Encoder start(char tag) {
@@ -136,7 +141,7 @@ public final class Keys {
     /** Reads what {@link #putSuffix} wrote, and returns the whole key. */
     public static byte[] readSuffix(Decoder in, MailboxId mailbox) {
         byte[] key = new byte[Long.BYTES + in.readInt()];
-        ByteBuffer.wrap(key).putLong(0, mailbox.value());
+        MAILBOX_ID.set(key, 0, mailbox.value());
         in.readRaw(key, Long.BYTES);
         return key;
     }
