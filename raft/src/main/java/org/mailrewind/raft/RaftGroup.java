@@ -99,6 +99,11 @@ public interface RaftGroup<A, R> {
      */
     CompletableFuture<Void> transferLeadership(NodeAddress target);
 
+    /** Like {@link #transferLeadership}, but other groups' replicas on {@code target} may be applying a backlog. */
+    default CompletableFuture<Void> transferLeadershipUrgently(NodeAddress target) {
+        return transferLeadership(target);
+    }
+
     /**
      * Changes the membership to {@code replicas}. Leader only, and idempotent: after a failure, repeat it on the
      * current leader.

@@ -15,10 +15,9 @@ import org.slf4j.LoggerFactory;
 final class CapacityTracker {
     private static final Logger LOG = LoggerFactory.getLogger(CapacityTracker.class);
 
-    /** The average follows about 30 s of reports. */
-    private static final int AVERAGED_REPORT_COUNT = 60;
+    /** The average follows about 10 s of reports. A node is not judged by fewer. */
+    private static final int AVERAGED_REPORT_COUNT = 20;
 
-    private static final int MIN_REPORT_COUNT = 20;
     /** Undo workers also take some time from other threads, so a saturated node does not stand still. */
     private static final double BASE_CORES = 1;
 
@@ -63,7 +62,7 @@ final class CapacityTracker {
         isUndoRunning = undoRunning;
         nodes.values().removeIf(node -> nowMs - node.reportedMs >= NodeMonitor.DOWN_TIMEOUT_MS);
         List<Map.Entry<String, NodeState>> byCores = nodes.entrySet().stream()
-                .filter(entry -> entry.getValue().reportCount >= MIN_REPORT_COUNT)
+                .filter(entry -> entry.getValue().reportCount == AVERAGED_REPORT_COUNT)
                 .sorted(Comparator.comparingDouble(entry -> entry.getValue().cores))
                 .toList();
         long reducedCount =

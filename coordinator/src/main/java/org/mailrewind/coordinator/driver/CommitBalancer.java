@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,8 @@ final class CommitBalancer {
     private static final double MOVED_WORK_FACTOR = 1.25;
     /** One thread applies a shard's cutovers, so a single shard reaches only this share of its node's rate. */
     private static final double SINGLE_SHARD_RATE_SHARE = 0.4;
+    /** A node that has led no shard, as after its restart, is assumed to reach this share of the median rate. */
+    private static final double UNMEASURED_RATE_SHARE = 0.5;
     /** A node is late if it needs this many times as long as the median node, and as the successor would. */
     private static final double MIN_DELAY_FACTOR = 1.25;
     /** The last mailboxes may be large ones, whose work a hand-over would discard. */
@@ -76,11 +79,11 @@ final class CommitBalancer {
         if (elapsedMs < MIN_AVERAGING_MS) {
             return moves;
         }
-        double[] remainingMs = nodes.values().stream()
-                .mapToDouble(NodeState::estimateRemainingMs)
-                .sorted()
-                .toArray();
-        double lateMs = MIN_DELAY_FACTOR * remainingMs[(remainingMs.length - 1) / 2] + HAND_OVER_MS;
+        double lateMs = MIN_DELAY_FACTOR * computeMedian(NodeState::estimateRemainingMs) + HAND_OVER_MS;
+        double assumedRate = UNMEASURED_RATE_SHARE * computeMedian(node -> node.peakRate);
+        nodes.values().stream()
+                .filter(node -> node.peakRate == 0 && node.uncommittedCount == 0)
+                .forEach(node -> node.peakRate = assumedRate);
         // A node without any progress is frozen or about to be replaced, which an election handles.
         List<NodeState> sources = new ArrayList<>(
                 nodes.values().stream().filter(node -> node.rate > 0).toList());
@@ -94,7 +97,13 @@ final class CommitBalancer {
         return moves;
     }
 
+    private double computeMedian(ToDoubleFunction<NodeState> getter) {
+        double[] values = nodes.values().stream().mapToDouble(getter).sorted().toArray();
+        return values[(values.length - 1) / 2];
+    }
+
     private void recordCommit(ShardCommit commit, Map<Integer, String> moves) {
+        commit.successors().forEach(this::getNode);
         NodeState leader = getNode(commit.leader());
         Long previousCount = uncommittedCounts.put(commit.shard(), commit.uncommittedCount());
         leader.newlyCommittedCount +=

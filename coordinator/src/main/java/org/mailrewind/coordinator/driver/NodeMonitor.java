@@ -108,7 +108,9 @@ final class NodeMonitor {
         NodeDescription sender = report.getDescription();
         response.putAllAssignedLeaders(leaderBalancer.listAssignments(report));
         Optional.ofNullable(silences).ifPresent(response::setSilences);
-        response.addAllSlowNodes(storageDetector.listSlowKeys());
+        storageDetector.listSlowKeys().stream()
+                .filter(node -> storageDetector.getLeaderShare(node) == LeaderShare.NONE)
+                .forEach(response::addSlowNodes);
         getDetector(sender).findSlowness(getKey(sender)).ifPresent(response::setSlowness);
     }
 

@@ -83,7 +83,14 @@ final class LocalReplica {
                         nowMs)
                 .ifPresent(successor -> {
                     LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
-                    transfer = group.transferLeadership(successor);
+                    // In a commit, most nodes have some replica with a backlog.
+                    transfer = assigned != null && undoRunning
+                            ? group.transferLeadershipUrgently(successor)
+                            : group.transferLeadership(successor);
+                    transfer.exceptionally(failure -> {
+                        LOG.info("The transfer has failed: {}", failure.getMessage());
+                        return null;
+                    });
                 });
     }
 

@@ -25,7 +25,7 @@ public final class SlowNodes {
         this.monotonicNanos = monotonicNanos;
     }
 
-    /** Returns whether the storage node at {@code address}, which may be this one, is slow. */
+    /** Returns whether the storage node at {@code address}, which may be this one, is too slow to lead. */
     public boolean contains(NodeAddress address) {
         return findResponse()
                 .filter(response -> response.getSlowNodesList().contains(address.toString()))

@@ -51,8 +51,9 @@ class LeaderBalancerTest {
     @Test
     void nodesWithFewSpareCoresLeadHalfAsManyShardsWithoutAVerdict() {
         cluster.delays = node -> node % 11 == 0 ? createDelays(1, 1, 1) : HEALTHY;
-        cluster.runFor(120_000);
+        cluster.runFor(15_000);
         assertThat(IntStream.of(0, 11, 22, 33).map(cluster::countLeaders)).containsOnly(4);
+        cluster.runFor(60_000);
         assertThat(cluster.listLeaderCounts()).allMatch(count -> count <= 9);
         assertThat(cluster.handOverCount).isBetween(16, 24);
         assertThat(cluster.verdictCount).isZero();
@@ -129,6 +130,15 @@ class LeaderBalancerTest {
         cluster.runFor(17 * 60_000);
         assertThat(cluster.verdictCount).isBetween(1, 15);
         assertThat(cluster.handOverCount).isLessThan(300);
+    }
+
+    @Test
+    void lateCommitAlsoMovesToANodeWithoutShards() {
+        cluster.downNodes.add(SLOW_NODE);
+        cluster.runFor(10_000);
+        cluster.downNodes.clear();
+        cluster.runCommit(node -> node % ZONE_COUNT == 0 ? 0.1 : 1);
+        assertThat(cluster.countLeaders(SLOW_NODE)).isPositive();
     }
 
     @Test

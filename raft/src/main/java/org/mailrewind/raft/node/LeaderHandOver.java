@@ -80,7 +80,7 @@ final class LeaderHandOver {
     }
 
     /** Throws {@link RaftException} unless {@code target} becomes the leader. Blocks. */
-    void handOver(Leadership leadership, NodeAddress target) {
+    void handOver(Leadership leadership, NodeAddress target, boolean isUrgent) {
         String group = "group " + replica.node.getGroupId();
         if (isBackingOff(target)) {
             throw new RaftException(Reason.OVERLOADED, target + " has just failed to take over " + group);
@@ -89,7 +89,7 @@ final class LeaderHandOver {
             throw new RaftException(
                     Reason.OVERLOADED, target + " is not a caught-up voter with free disk space in " + group);
         }
-        if (leadership.getFollower(target).applyBacklog()) {
+        if (!isUrgent && leadership.getFollower(target).applyBacklog()) {
             throw new RaftException(
                     Reason.OVERLOADED,
                     target + " is still applying a backlog of entries, so it cannot take over " + group);

@@ -175,10 +175,19 @@ final class Replica<A, R> implements RaftGroup<A, R> {
 
     @Override
     public CompletableFuture<Void> transferLeadership(NodeAddress target) {
+        return handOver(target, false);
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadershipUrgently(NodeAddress target) {
+        return handOver(target, true);
+    }
+
+    private CompletableFuture<Void> handOver(NodeAddress target, boolean isUrgent) {
         return runIfInService(running -> running.runAsLeader(leadership -> target.equals(context.address())
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.runAsync(
-                        () -> running.handOver.handOver(leadership, target), Workers::runBlocking)));
+                        () -> running.handOver.handOver(leadership, target, isUrgent), Workers::runBlocking)));
     }
 
     @Override

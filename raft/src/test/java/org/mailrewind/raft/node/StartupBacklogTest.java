@@ -99,6 +99,34 @@ class StartupBacklogTest {
         cluster.waitForValues("a");
     }
 
+    @Test
+    void onlyAnUrgentTransferIgnoresTheBacklogOfAnotherGroup() throws IOException {
+        Node target = followers.getFirst();
+        ListStateMachine otherState = createPausedState();
+        try {
+            RaftGroup<String, Integer> other = target.raft.startGroup(OTHER_GROUP, List.of(target.address), otherState);
+            waitUntil("the other group", other::isLeader);
+            var _ = other.propose(ByteString.copyFromUtf8("b"), "b");
+            waitUntil("the backlog", target.raft.getContext().applyMonitor()::hasBacklog);
+            waitUntil("the refusal", () -> {
+                Node current = cluster.waitForLeader();
+                Node successor = current.equals(target) ? leader : target;
+                return describeResult(current.group.transferLeadership(successor.address))
+                        .contains("still applying a backlog");
+            });
+            waitUntil(
+                    "the transfer",
+                    () -> describeResult(cluster.waitForLeader().group.transferLeadershipUrgently(target.address))
+                            .equals("null"));
+        } finally {
+            otherState.applyPermit.complete(null);
+        }
+    }
+
+    private static String describeResult(CompletableFuture<Void> transfer) {
+        return transfer.handle((_, failure) -> String.valueOf(failure)).join();
+    }
+
     private static ListStateMachine createPausedState() {
         ListStateMachine state = new ListStateMachine();
         state.applyPermit = new CompletableFuture<>();
