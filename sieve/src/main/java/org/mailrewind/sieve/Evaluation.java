@@ -284,7 +284,7 @@ final class Evaluation {
         if (steps == null) {
             return fields;
         }
-        long stepCount = (long) names.size() * HeaderBlock.findEnd(input.headers());
+        long stepCount = (long) names.size() * (HeaderBlock.findEnd(input.headers()) + getOmittedHeaderBytes());
         if (userRun != null) {
             userRun.addMatchSteps(stepCount);
         }
@@ -310,7 +310,11 @@ final class Evaluation {
     }
 
     private int getHeaderSizeBytes() {
-        return Math.min(input.headers().remaining(), SieveScript.MAX_HEADER_BYTES);
+        return Math.min(input.headers().remaining() + getOmittedHeaderBytes(), SieveScript.MAX_HEADER_BYTES);
+    }
+
+    private int getOmittedHeaderBytes() {
+        return userRun == null ? 0 : userRun.getOmittedHeaderBytes();
     }
 
     Stream<ByteRange> decodeFields(List<String> names) {

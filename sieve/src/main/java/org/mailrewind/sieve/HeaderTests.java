@@ -30,11 +30,12 @@ public final class HeaderTests {
     public static @Nullable HeaderTests compile(String source, LongConsumer memory) {
         try {
             SyntaxTree tree = new SyntaxTree(source);
-            List<String> tests = tree.listHeaderTests();
+            List<SyntaxTree.Test> tests = tree.listHeaderTests();
             if (!tree.isPure() || tests.isEmpty() || tests.size() > MAX_TEST_COUNT) {
                 return null;
             }
-            String commands = tests.stream().map(test -> "if " + test + "{}").collect(Collectors.joining());
+            String commands =
+                    tests.stream().map(test -> "if " + test.text() + "{}").collect(Collectors.joining());
             TokenReader reader = SieveScript.openReader(tree.getRequireCommands() + commands, Dialect.SITE_FILTER);
             ScanPlan.Builder plan = SieveScript.startPlan(commands, memory);
             List<Condition> conditions = new CommandCompiler(reader, new TestCompiler(reader, plan))

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.mime.HeaderNames;
 import org.mailrewind.mime.TextQuery;
@@ -73,9 +74,10 @@ final class ScanPlan {
         return readsFolders;
     }
 
-    /** Whether the script can read header fields that have no slot. */
-    boolean readsAnyHeader() {
-        return computesHeaderName || tracksDuplicates;
+    /** Returns null if the script can read header fields that have no slot. */
+    @Nullable
+    List<String> findHeaderNames() {
+        return computesHeaderName || tracksDuplicates ? null : headerNames.listNames();
     }
 
     boolean mayReadField(String name) {

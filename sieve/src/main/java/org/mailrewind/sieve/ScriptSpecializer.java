@@ -5,15 +5,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.sieve.SyntaxTree.Action;
 import org.mailrewind.sieve.SyntaxTree.Branch;
+import org.mailrewind.sieve.SyntaxTree.Comparison;
 import org.mailrewind.sieve.SyntaxTree.Conditional;
 import org.mailrewind.sieve.SyntaxTree.Node;
 import org.mailrewind.sieve.SyntaxTree.Test;
 
 /**
- * Partially evaluates a new script: each test that an old script has too is replaced by its known result, and the
+ * Partially evaluates a new script: each test that an old script has too is replaced by its known result, any other loses what {@link KeyImplications} decide, and the
  * constants are folded. The <em>residual</em> script has the same verdict on every email with those results. Immutable.
  */
 public final class ScriptSpecializer {
@@ -23,10 +25,16 @@ public final class ScriptSpecializer {
 
     private final SyntaxTree tree;
     private final Map<String, Integer> resultIndexesByTest = new HashMap<>();
+    private final KeyImplications implications;
 
-    private ScriptSpecializer(SyntaxTree tree, List<String> knownTests) {
+    private ScriptSpecializer(SyntaxTree tree, List<Test> knownTests) throws SieveSyntaxException {
         this.tree = tree;
-        knownTests.forEach(test -> resultIndexesByTest.put(test, resultIndexesByTest.size()));
+        knownTests.forEach(test -> resultIndexesByTest.put(test.text(), resultIndexesByTest.size()));
+        implications = new KeyImplications(
+                knownTests,
+                tree.listHeaderTests().stream()
+                        .filter(test -> !resultIndexesByTest.containsKey(test.text()))
+                        .toList());
     }
 
     /** Returns null if a script is invalid, or if {@code newSource} is not {@linkplain SyntaxTree#isPure pure}. */
@@ -92,9 +100,26 @@ public final class ScriptSpecializer {
             case "allof" -> foldList(test, FALSE, TRUE, results);
             default -> {
                 Integer index = resultIndexesByTest.get(test.text());
-                yield index == null ? test.text() : results.get(index) ? TRUE : FALSE;
+                yield index == null ? narrowTest(test, results) : results.get(index) ? TRUE : FALSE;
             }
         };
+    }
+
+    private String narrowTest(Test test, BitSet results) {
+        if (implications.isImplied(test, results)) {
+            return TRUE;
+        }
+        Comparison comparison = test.comparison();
+        BitSet excluded = implications.findExcludedKeys(test, results);
+        if (comparison == null || excluded.isEmpty()) {
+            return test.text();
+        }
+        List<String> keys = comparison.keys();
+        return excluded.cardinality() == keys.size()
+                ? FALSE
+                : comparison.formatTest(IntStream.range(0, keys.size())
+                        .filter(index -> !excluded.get(index))
+                        .mapToObj(keys::get));
     }
 
     private String foldList(Test test, String decidingValue, String neutralValue, BitSet results) {

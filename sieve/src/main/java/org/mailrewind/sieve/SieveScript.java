@@ -203,6 +203,11 @@ public final class SieveScript {
         return readsBody;
     }
 
+    /** Whether the script has no test, so that every email gets the same targets. */
+    public boolean isUnconditional() {
+        return commands.stream().noneMatch(Command.If.class::isInstance);
+    }
+
     /** Whether the script has a body test that an index of {@link TextSummary} can answer. */
     public boolean hasTextQuery() {
         return plan.hasTextQuery();
@@ -250,7 +255,7 @@ public final class SieveScript {
 
     /** Returns the lower-case names of the header fields that tests read, or null if a run can read others. */
     public @Nullable List<String> findHeaderNames() {
-        return plan.readsAnyHeader() ? null : plan.getHeaderNames().listNames();
+        return plan.findHeaderNames();
     }
 
     /**

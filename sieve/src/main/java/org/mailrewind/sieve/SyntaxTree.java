@@ -3,19 +3,25 @@ package org.mailrewind.sieve;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.sieve.Token.Kind;
 
 /** The structure of a valid script, with each part as source text without comments or optional spelling. */
 final class SyntaxTree {
     /** The test of an {@code else} branch. */
-    static final Test ALWAYS = new Test("true ", 0, true, "true", List.of());
+    static final Test ALWAYS = new Test("true ", 0, true, "true", List.of(), null);
 
     /** Tests that depend only on the header block, the envelope and the size. */
     private static final Set<String> HEADER_TESTS =
             Set.of("address", "envelope", "exists", "header", "size", "spamtest");
+
+    /** Those of {@link #HEADER_TESTS} whose last argument is their keys. */
+    private static final Set<String> COMPARING_TESTS = Set.of("address", "envelope", "header", "spamtest");
 
     private static final Set<String> OPERATORS = Set.of("allof", "anyof", "not", "true", "false");
 
@@ -54,13 +60,28 @@ final class SyntaxTree {
      * @param leafCount the number of tests other than logical operators
      * @param isHeaderOnly whether all of those are in {@link #HEADER_TESTS}
      * @param operands empty unless {@code name} is that of a logical operator
+     * @param comparison null unless {@code name} is in {@link #COMPARING_TESTS}
      */
-    record Test(String text, int leafCount, boolean isHeaderOnly, String name, List<Test> operands) {}
+    record Test(
+            String text,
+            int leafCount,
+            boolean isHeaderOnly,
+            String name,
+            List<Test> operands,
+            @Nullable Comparison comparison) {}
+
+    /** A test that holds if any value matches any key. {@code prefix} is its text before the keys. */
+    record Comparison(String prefix, List<String> keys) {
+        /** Returns the test with only {@code selectedKeys}. The test must take a list. */
+        String formatTest(Stream<String> selectedKeys) {
+            return selectedKeys.map(SyntaxTree::formatString).collect(joining(",", prefix + "[", "] "));
+        }
+    }
 
     private final TokenReader reader;
     private final StringBuilder requireCommands = new StringBuilder();
     private final List<Node> commands;
-    private final Set<String> headerTests = new LinkedHashSet<>();
+    private final Map<String, Test> headerTests = new LinkedHashMap<>();
     private boolean isPure = true;
     private int leafCount;
 
@@ -100,9 +121,9 @@ final class SyntaxTree {
         return leafCount;
     }
 
-    /** Returns the distinct texts of the {@link #HEADER_TESTS}, in the order of their first occurrence. */
-    List<String> listHeaderTests() {
-        return List.copyOf(headerTests);
+    /** Returns the distinct {@link #HEADER_TESTS}, in the order of their first occurrence. */
+    List<Test> listHeaderTests() {
+        return List.copyOf(headerTests.values());
     }
 
     private List<Node> readCommands() throws SieveSyntaxException {
@@ -162,22 +183,35 @@ final class SyntaxTree {
                 operands.stream().mapToInt(Test::leafCount).sum(),
                 operands.stream().allMatch(Test::isHeaderOnly),
                 name,
-                operands);
+                operands,
+                null);
     }
 
     private Test readLeaf(String name) throws SieveSyntaxException {
         StringBuilder text = new StringBuilder(name + " ");
         boolean isInList = false;
+        int lastArgumentStart = 0;
+        List<String> lastStrings = new ArrayList<>();
         while (!isAt("{") && !isAt(")") && (isInList || !isAt(","))) {
             Token token = readToken();
+            if (!isInList) {
+                lastArgumentStart = text.length();
+                lastStrings.clear();
+            }
+            if (token.kind() == Kind.STRING) {
+                lastStrings.add(token.text());
+            }
             text.append(formatToken(token));
             isInList = token.isPunctuation("[") || (isInList && !token.isPunctuation("]"));
         }
-        Test test = new Test(text.toString(), 1, HEADER_TESTS.contains(name), name, List.of());
+        Comparison comparison = COMPARING_TESTS.contains(name)
+                ? new Comparison(text.substring(0, lastArgumentStart), lastStrings)
+                : null;
+        Test test = new Test(text.toString(), 1, HEADER_TESTS.contains(name), name, List.of(), comparison);
         leafCount++;
         isPure &= test.isHeaderOnly() || OTHER_PURE_TESTS.contains(name);
         if (test.isHeaderOnly()) {
-            headerTests.add(test.text());
+            headerTests.putIfAbsent(test.text(), test);
         }
         return test;
     }
@@ -191,8 +225,10 @@ final class SyntaxTree {
     }
 
     private static String formatToken(Token token) {
-        return token.kind() == Kind.STRING
-                ? '"' + token.text().replace("\\", "\\\\").replace("\"", "\\\"") + "\" "
-                : token.text() + " ";
+        return token.kind() == Kind.STRING ? formatString(token.text()) : token.text() + " ";
+    }
+
+    private static String formatString(String text) {
+        return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + "\" ";
     }
 }

@@ -42,6 +42,10 @@ final class UserRun {
         return context.timeMs();
     }
 
+    int getOmittedHeaderBytes() {
+        return context.omittedHeaderBytes();
+    }
+
     Map<String, String> getGlobalValues() {
         return globalValues;
     }

@@ -48,13 +48,25 @@ public final class UserScript {
      * @param level the shard's level at the delivery, which selects the limits and the semantics
      * @param name that of the script which the run starts with, or empty if it is none of {@code scripts}
      * @param scripts returns the mailbox's script with a name, or null if it has none
+     * @param omittedHeaderBytes what {@link SieveInput#headers} lacks of the header block, which counts towards the limits too
      */
     public record Context(
             long timeMs,
             DecodingVersion version,
             FeatureLevel level,
             String name,
-            Function<String, @Nullable UserScript> scripts) {}
+            Function<String, @Nullable UserScript> scripts,
+            int omittedHeaderBytes) {
+        /** Describes a run on a whole header block. */
+        public Context(
+                long timeMs,
+                DecodingVersion version,
+                FeatureLevel level,
+                String name,
+                Function<String, @Nullable UserScript> scripts) {
+            this(timeMs, version, level, name, scripts, 0);
+        }
+    }
 
     private final List<Command> commands;
     private final ScanPlan plan;
@@ -166,6 +178,11 @@ public final class UserScript {
     /** Whether a test may read the header fields named {@code name}. */
     public boolean mayReadField(String name) {
         return plan.mayReadField(name);
+    }
+
+    /** See {@link SieveScript#findHeaderNames}. */
+    public @Nullable List<String> findHeaderNames() {
+        return plan.findHeaderNames();
     }
 
     /** Whether the script has an {@link OutboundAction}. */

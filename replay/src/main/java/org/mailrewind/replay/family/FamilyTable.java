@@ -254,7 +254,7 @@ final class FamilyTable {
 
     /** Removes the folder's families from the index. {@link #replayRecord} adds those again that still use it. */
     private Collection<FamilyReplay> takeFolderUsers(String folder) {
-        expandFamilies();
+        Arrays.stream(memoized.listFolderUsers(folder)).forEach(this::findFamily);
         if (familiesByFolder == null) {
             familiesByFolder = new HashMap<>();
             listFamilies().forEach(this::indexFolders);

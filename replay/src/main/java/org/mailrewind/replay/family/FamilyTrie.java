@@ -44,12 +44,18 @@ public final class FamilyTrie {
         /** Null if the family cannot be memoized. */
         final @Nullable Result result;
 
+        private final @Nullable Node parent;
         private final Map<FamilyStep, Node> children = new ConcurrentHashMap<>(2);
 
-        Node(List<FamilyStep> steps, List<String> newFolders, @Nullable Result result) {
+        Node(@Nullable Node parent, List<FamilyStep> steps, List<String> newFolders, @Nullable Result result) {
+            this.parent = parent;
             this.steps = steps;
             this.newFolders = newFolders;
             this.result = result;
+        }
+
+        boolean mentionsFolder(String name) {
+            return newFolders.contains(name) || (parent != null && parent.mentionsFolder(name));
         }
 
         @Nullable
@@ -58,7 +64,7 @@ public final class FamilyTrie {
         }
     }
 
-    final Node root = new Node(List.of(), List.of(), null);
+    final Node root = new Node(null, List.of(), List.of(), null);
     private final AtomicInteger nodeCount = new AtomicInteger();
 
     public int getNodeCount() {

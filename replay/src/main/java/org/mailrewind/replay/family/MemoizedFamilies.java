@@ -32,7 +32,7 @@ import org.mailrewind.replay.plan.Planner.PlannedDelivery;
  * at most one folder, and has had only uncancelled verbs on that message. For anything else the {@link FamilyTable}
  * <em>expands</em> the family to a {@link FamilyReplay}, by running the rules on the node's steps.
  *
- * <p>The plan has each folder that those steps mention, because a verb that removes a folder expands all families.
+ * <p>The plan has each folder that those steps mention, because a verb that removes a folder expands the families that do.
  */
 public final class MemoizedFamilies {
     private static final DeliveredMessage UNFETCHED_MESSAGE =
@@ -77,6 +77,13 @@ public final class MemoizedFamilies {
 
     long[] listEmailIds() {
         return entriesByEmail.keySet().toLongArray();
+    }
+
+    long[] listFolderUsers(String folder) {
+        return entriesByEmail.values().stream()
+                .filter(entry -> entry.node.mentionsFolder(folder))
+                .mapToLong(entry -> entry.emailId)
+                .toArray();
     }
 
     /** Returns whether the email's family is here, and has had the record at {@code position}. */
@@ -191,15 +198,14 @@ public final class MemoizedFamilies {
             return null;
         }
         List<String> folders = new ArrayList<>(step.streamFolders().distinct().toList());
-        folders.removeAll(
-                parent.steps.stream().flatMap(FamilyStep::streamFolders).toList());
+        folders.removeIf(parent::mentionsFolder);
         if (!hasFolders(folders)) {
             return null;
         }
         List<FamilyStep> steps =
                 Stream.concat(parent.steps.stream(), Stream.of(step)).toList();
         boolean wasIndexed = parent.result != null && parent.result.isIndexed();
-        Node child = new Node(steps, List.copyOf(folders), computeResult(entry.emailId, steps, wasIndexed));
+        Node child = new Node(parent, steps, List.copyOf(folders), computeResult(entry.emailId, steps, wasIndexed));
         trie.addChild(parent, child);
         return child;
     }

@@ -31,7 +31,8 @@ public final class FilterChain {
      * One delivery, as in {@link SieveInput}.
      *
      * @param address the mailbox's own address
-     * @param header the header block as the store keeps it
+     * @param header the header block as the store keeps it, or at least the program's {@link UserProgram#findFields}
+     * @param omittedHeaderBytes what {@code header} lacks of the block
      */
     public record Input(
             String address,
@@ -41,7 +42,21 @@ public final class FilterChain {
             ByteBuffer header,
             EmailSource email,
             Predicate<String> folderExists,
-            DuplicateTracker duplicates) {}
+            DuplicateTracker duplicates,
+            int omittedHeaderBytes) {
+        /** Describes a delivery with its whole header block. */
+        public Input(
+                String address,
+                Envelope envelope,
+                int sizeBytes,
+                long timeMs,
+                ByteBuffer header,
+                EmailSource email,
+                Predicate<String> folderExists,
+                DuplicateTracker duplicates) {
+            this(address, envelope, sizeBytes, timeMs, header, email, folderExists, duplicates, 0);
+        }
+    }
 
     /**
      * The result of both filters.
@@ -75,6 +90,7 @@ public final class FilterChain {
                         (handle, id, window, renews) ->
                                 input.duplicates().testAndTrack(HANDLE_PREFIX + handle, id, window, renews)),
                 input.timeMs(),
+                input.omittedHeaderBytes(),
                 memory);
         if (result.error() != null) {
             if (program.getLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {

@@ -1,19 +1,48 @@
 package org.mailrewind.shard.filter;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.sieve.FilterCache;
+import org.mailrewind.sieve.HeaderTests;
 import org.mailrewind.sieve.ScriptDifference;
 import org.mailrewind.sieve.ScriptSpecializer;
+import org.mailrewind.sieve.SieveInput;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.segment.FieldSet;
 import org.mailrewind.store.segment.TestResults;
 
 /** One thread's use of a repair's compiled filter, and of its detectors and residuals for the recorded filter versions. */
 public final class ReplayFilter implements AutoCloseable {
-    /** A script, with all {@code fields} that it reads of a header block, or null if it needs the whole block */
-    public record Program(SieveScript script, @Nullable FieldSet fields) {
+    /**
+     * A compiled script.
+     *
+     * @param fields all that {@code script} reads of a header block, or null if it needs the whole block
+     * @param constantVerdict that of every email, or null if the script must run
+     */
+    public record Program(
+            SieveScript script,
+            @Nullable FieldSet fields,
+            @Nullable Verdict constantVerdict) {
+        public Program(SieveScript script, @Nullable FieldSet fields) {
+            this(script, fields, null);
+        }
+
+        static Program createResidual(SieveScript script) {
+            if (!script.isUnconditional()) {
+                return create(script);
+            }
+            ByteBuffer empty = ByteBuffer.allocate(0);
+            SieveInput input = new SieveInput("", "", 0, empty, () -> empty, _ -> false);
+            return new Program(
+                    script,
+                    null,
+                    FilterEvaluator.toVerdict(
+                            script.withVersion(HeaderTests.VERSION).evaluate(input)));
+        }
+
         static Program create(SieveScript script) {
             List<String> names = script.findHeaderNames();
             return new Program(script, names == null ? null : new FieldSet(names));

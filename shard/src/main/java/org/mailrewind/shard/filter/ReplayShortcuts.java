@@ -124,7 +124,7 @@ final class ReplayShortcuts {
             try {
                 residualsBySource.put(
                         residualSource,
-                        Optional.of(Program.create(SieveScript.compile(residualSource, this::addMemory))));
+                        Optional.of(Program.createResidual(SieveScript.compile(residualSource, this::addMemory))));
             } catch (SieveSyntaxException _) {
                 // Its spelling can take more bytes than that of the filter.
                 residualsBySource.put(residualSource, Optional.empty());

@@ -22,6 +22,7 @@ import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.sieve.SieveSyntaxException;
 import org.mailrewind.sieve.UserScript;
 import org.mailrewind.store.ScriptTable;
+import org.mailrewind.store.segment.FieldSet;
 
 /** A user's active script with the scripts that it includes, compiled and leased from the {@link FilterCache} until {@link #close}. */
 public final class UserProgram implements AutoCloseable {
@@ -95,8 +96,20 @@ public final class UserProgram implements AutoCloseable {
         return hasScript(UserScript::mayReadTime);
     }
 
+    /** Returns all that a run and its actions read of an email, or null if that can be more than named header fields. */
+    public @Nullable FieldSet findFields() {
+        UserScript script = main.script();
+        List<String> names = script == null
+                        || script.readsBody()
+                        || script.sendsMail()
+                        || !script.getIncludedNames().isEmpty()
+                ? null
+                : script.findHeaderNames();
+        return names == null ? null : new FieldSet(names);
+    }
+
     /** The targets of a result with an error have no meaning. */
-    ScriptResult evaluate(SieveInput input, long timeMs, MemoryBudget.Reservation memory) {
+    ScriptResult evaluate(SieveInput input, long timeMs, int omittedHeaderBytes, MemoryBudget.Reservation memory) {
         if (main.script() == null) {
             return new ScriptResult(List.of(), List.of(), main.error());
         }
@@ -105,7 +118,12 @@ public final class UserProgram implements AutoCloseable {
                     .evaluate(
                             input,
                             new UserScript.Context(
-                                    timeMs, DecodingVersion.RELEASE_0_4, level, name, includedScripts::get),
+                                    timeMs,
+                                    DecodingVersion.RELEASE_0_4,
+                                    level,
+                                    name,
+                                    includedScripts::get,
+                                    omittedHeaderBytes),
                             new MemoryMeter(memory),
                             steps);
         } catch (MemoryMeter.LimitExceededException e) {

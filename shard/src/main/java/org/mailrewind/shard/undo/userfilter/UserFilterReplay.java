@@ -47,6 +47,7 @@ import org.mailrewind.store.OutboxTable;
 import org.mailrewind.store.ReplayReader;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.StoredMailbox;
+import org.mailrewind.store.segment.FieldSet;
 
 /** Runs a user's scripts in one plan of one mailbox, on the deliveries for which the recorded result may not hold. */
 public final class UserFilterReplay implements UserFilterPlan {
@@ -109,6 +110,7 @@ public final class UserFilterReplay implements UserFilterPlan {
     private @Nullable ProgramKey programKey;
 
     private @Nullable UserProgram leasedProgram;
+    private @Nullable FieldSet programFields;
 
     public UserFilterReplay(ShardPlan plan, IdTracker ids, LongConsumer steps) {
         this.steps = steps;
@@ -369,6 +371,7 @@ public final class UserFilterReplay implements UserFilterPlan {
             leasedProgram = userFilterUndo == 0
                     ? UserProgram.loadActive(set, table, key.level(), steps)
                     : UserProgram.loadSource(plan.getUserFilterSource(userFilterUndo), set, table, key.level(), steps);
+            programFields = leasedProgram == null ? null : leasedProgram.findFields();
             programKey = key;
         }
         return leasedProgram;
@@ -390,7 +393,11 @@ public final class UserFilterReplay implements UserFilterPlan {
             DuplicateTests duplicates) {
         ReplayReader emails = Objects.requireNonNull(reader).get();
         EmailId emailId = delivery.getEmailId();
-        ByteBuffer storedHeader = emails.readHeader(emailId, delivery.isRepeat());
+        FieldSet fields =
+                plan.usesShortcuts() && !delivery.isRepeat() && context.rescanUndo() == 0 ? programFields : null;
+        ByteBuffer storedHeader = fields == null
+                ? emails.readHeader(emailId, delivery.isRepeat())
+                : emails.readHeaderFields(emailId, false, fields);
         ByteBuffer header =
                 delivery.isRepeat() ? RepeatHeaders.decodeHeader(delivery.parseDeliver(), storedHeader) : storedHeader;
         UserFilterRun recorded = delivery.getUserFilter();
@@ -402,7 +409,8 @@ public final class UserFilterReplay implements UserFilterPlan {
                 applyRescan(getMailbox(), context.rescanUndo(), emailId, header),
                 emails.openEmail(emailId, storedHeader),
                 context.folderExists(),
-                duplicates);
+                duplicates,
+                emails.getHeaderSizeBytes() - storedHeader.remaining());
         searchedBytes += program.readsBody() ? delivery.getSizeBytes() : 0;
         return evaluateChain(siteVerdict, program, input);
     }

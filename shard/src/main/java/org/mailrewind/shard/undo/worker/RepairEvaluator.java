@@ -99,8 +99,11 @@ final class RepairEvaluator implements AutoCloseable {
         Program residual = results == null ? null : filter.findResidual(results, readFilterSource);
         // There is a residual only if neither script reads the mailbox. A detector may still save the read of a body.
         if (residual != null && !residual.script().readsBody()) {
+            Verdict constant = residual.constantVerdict();
             return checkDiscard(
-                    runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY),
+                    constant != null
+                            ? constant
+                            : runProgram(residual, version, delivery, folderExists, DuplicateTracker.EMPTY),
                     delivery,
                     filter.getProgram().script().readsBody());
         }
