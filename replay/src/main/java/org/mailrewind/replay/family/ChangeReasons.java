@@ -1,5 +1,8 @@
 package org.mailrewind.replay.family;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,11 +23,11 @@ public final class ChangeReasons {
     private static final int ENTRY_SIZE_BYTES = 20;
 
     private final boolean hasFilter;
-    private final Long2ObjectMap<ChangeReason> ruleReasons = new Long2ObjectOpenHashMap<>(0);
-    private final LongSet idsWithCancelledVerb = new LongOpenHashSet(0);
+    private Long2ObjectMap<ChangeReason> ruleReasons = Long2ObjectMaps.emptyMap();
+    private LongSet idsWithCancelledVerb = LongSets.EMPTY_SET;
 
     /** The seen messages that the live mailbox has lost. */
-    private final LongSet seenRemovedIds = new LongOpenHashSet(0);
+    private LongSet seenRemovedIds = LongSets.EMPTY_SET;
 
     /** The position after which rules count as reasons. */
     private long startPosition;
@@ -57,6 +60,7 @@ public final class ChangeReasons {
             case MOVED_BY_FLAGGING -> null;
         };
         if (reason != null && position > startPosition) {
+            ruleReasons = makeMutable(ruleReasons);
             ruleReasons.put(id.value(), reason);
         }
     }
@@ -68,19 +72,27 @@ public final class ChangeReasons {
 
     void recordImages(MessageImages images, Verb verb, boolean isCancelledByOpenRepair) {
         if (isCancelledByOpenRepair) {
+            idsWithCancelledVerb = makeMutable(idsWithCancelledVerb);
             idsWithCancelledVerb.add(images.getMessageId());
         }
         if (!images.hasAfter()
                 && !images.getUnchanged()
                 && (images.getBefore().getClientObserved() || Verbs.isClientVerb(verb))) {
+            seenRemovedIds = makeMutable(seenRemovedIds);
             seenRemovedIds.add(images.getMessageId());
         }
     }
 
     void forgetMessage(MessageId id) {
-        ruleReasons.remove(id.value());
-        idsWithCancelledVerb.remove(id.value());
-        seenRemovedIds.remove(id.value());
+        if (!ruleReasons.isEmpty()) {
+            ruleReasons.remove(id.value());
+        }
+        if (!idsWithCancelledVerb.isEmpty()) {
+            idsWithCancelledVerb.remove(id.value());
+        }
+        if (!seenRemovedIds.isEmpty()) {
+            seenRemovedIds.remove(id.value());
+        }
     }
 
     long estimateSizeBytes() {

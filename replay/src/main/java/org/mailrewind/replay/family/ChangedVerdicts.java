@@ -1,5 +1,7 @@
 package org.mailrewind.replay.family;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
@@ -100,13 +102,14 @@ public final class ChangedVerdicts {
         }
     }
 
-    private final Long2ObjectMap<Entry> entriesByEmailId = new Long2ObjectOpenHashMap<>(0);
+    private Long2ObjectMap<Entry> entriesByEmailId = Long2ObjectMaps.emptyMap();
 
     public Collection<Entry> getEntries() {
         return entriesByEmailId.values();
     }
 
     void addDelivery(EmailId emailId, ChangedDelivery change) {
+        entriesByEmailId = makeMutable(entriesByEmailId);
         entriesByEmailId.putIfAbsent(emailId.value(), new Entry(emailId, change));
     }
 

@@ -1,5 +1,7 @@
 package org.mailrewind.replay.family;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -73,7 +75,7 @@ final class EditionIndex {
     }
 
     private final LongList unreadEmailIds = new LongArrayList(0);
-    private final Long2ObjectMap<Group> groupsByHash = new Long2ObjectOpenHashMap<>(0);
+    private Long2ObjectMap<Group> groupsByHash = Long2ObjectMaps.emptyMap();
 
     void addEmail(long emailId) {
         unreadEmailIds.add(emailId);
@@ -100,6 +102,7 @@ final class EditionIndex {
         for (int index = 0; index < unreadEmailIds.size(); index++) {
             long hash = source.findMessageIdHash(new EmailId(unreadEmailIds.getLong(index)));
             if (hash != 0) {
+                groupsByHash = makeMutable(groupsByHash);
                 groupsByHash
                         .computeIfAbsent(hash, _ -> new Group())
                         .unreadEmailIds

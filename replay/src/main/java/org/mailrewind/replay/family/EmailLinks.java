@@ -1,5 +1,10 @@
 package org.mailrewind.replay.family;
 
+import org.mailrewind.replay.LazyCollections;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.LongLists;
+import it.unimi.dsi.fastutil.ints.IntSets;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -33,33 +38,56 @@ final class EmailLinks {
     private static final int OBJECT_ENTRY_SIZE_BYTES = 96;
 
     private final long startPosition;
-    private final Long2ObjectMap<LongSet> linksByEmail = new Long2ObjectOpenHashMap<>(0);
-    private final LongSet appendedIds = new LongOpenHashSet(0);
-    private final IntSet appendedBodySizes = new IntOpenHashSet(0);
+    private Long2ObjectMap<LongSet> linksByEmail = Long2ObjectMaps.emptyMap();
+    private LongSet appendedIds = LongSets.EMPTY_SET;
+    private IntSet appendedBodySizes = IntSets.EMPTY_SET;
 
     // The candidates that have not been looked up yet.
-    private final LongList unreadAppendedIds = new LongArrayList(0);
+    private LongList unreadAppendedIds = LongLists.EMPTY_LIST;
     private final LongList unreadRemovedIds = new LongArrayList(0);
-    private final LongSet unreadFamilyIds = new LongOpenHashSet(0);
+    private LongSet unreadFamilyIds = LongSets.EMPTY_SET;
 
-    private final LongSet indexedIds = new LongOpenHashSet(0);
-    private final LongSet listedHashes = new LongOpenHashSet(0);
-    private final IntSet listedAnonymousSizes = new IntOpenHashSet(0);
-    private final Long2LongMap firstIdsByHash = new Long2LongOpenHashMap(0);
-    private final LongSet sourceCheckedIds = new LongOpenHashSet(0);
-    private final Map<ContentKey, Long> firstIdsByKey = new HashMap<>(0);
-    private final Map<ByteString, Long> firstIdsByDigest = new HashMap<>(0);
-    private final Long2LongMap contentIdsByEmail = new Long2LongOpenHashMap(0);
+    private LongSet indexedIds = LongSets.EMPTY_SET;
+    private LongSet listedHashes = LongSets.EMPTY_SET;
+    private IntSet listedAnonymousSizes = IntSets.EMPTY_SET;
+    private Long2LongMap firstIdsByHash = Long2LongMaps.EMPTY_MAP;
+    private LongSet sourceCheckedIds = LongSets.EMPTY_SET;
+    private Map<ContentKey, Long> firstIdsByKey = Map.of();
+    private Map<ByteString, Long> firstIdsByDigest = Map.of();
+    private Long2LongMap contentIdsByEmail = Long2LongMaps.EMPTY_MAP;
     private boolean hasNewCandidates;
+    private boolean isAllocated;
 
     /** @param startPosition the position after which the records are observed */
     EmailLinks(long startPosition) {
         this.startPosition = startPosition;
     }
 
+    /** Must precede any change other than to {@link #unreadRemovedIds}. See {@link LazyCollections} for the reason. */
+    private void allocateCollections() {
+        if (isAllocated) {
+            return;
+        }
+        isAllocated = true;
+        linksByEmail = new Long2ObjectOpenHashMap<>(0);
+        appendedIds = new LongOpenHashSet(0);
+        appendedBodySizes = new IntOpenHashSet(0);
+        unreadAppendedIds = new LongArrayList(0);
+        unreadFamilyIds = new LongOpenHashSet(0);
+        indexedIds = new LongOpenHashSet(0);
+        listedHashes = new LongOpenHashSet(0);
+        listedAnonymousSizes = new IntOpenHashSet(0);
+        firstIdsByHash = new Long2LongOpenHashMap(0);
+        sourceCheckedIds = new LongOpenHashSet(0);
+        firstIdsByKey = new HashMap<>(0);
+        firstIdsByDigest = new HashMap<>(0);
+        contentIdsByEmail = new Long2LongOpenHashMap(0);
+    }
+
     void observeRecord(RecordOutline outline) {
         switch (outline.getAction()) {
             case APPEND -> {
+                allocateCollections();
                 appendedIds.add(outline.getPosition());
                 unreadAppendedIds.add(outline.getPosition());
                 hasNewCandidates = true;
@@ -100,6 +128,7 @@ final class EmailLinks {
 
     void addGuardLink(long emailId, long familyId) {
         if (familyId != 0) {
+            allocateCollections();
             unreadFamilyIds.add(familyId);
             addLink(emailId, familyId);
         }
@@ -114,6 +143,7 @@ final class EmailLinks {
 
     /** Returns false if the email, which the observed history delivers, is certainly alone in its family. */
     boolean mayHaveRelatives(long emailId, DeliveredMessage delivered, ReplaySource source) {
+        allocateCollections();
         indexAppendedEmails(source);
         return linksByEmail.containsKey(emailId)
                 || appendedBodySizes.contains(delivered.sizeBytes() - delivered.headerSizeBytes());
@@ -121,6 +151,7 @@ final class EmailLinks {
 
     /** Adds the links of the email's family. A later call for another email can add to that family. */
     void lookUpFamily(long emailId, ReplaySource source) {
+        allocateCollections();
         followLinks(emailId, memberId -> lookUpRelatives(memberId, source));
     }
 
@@ -145,6 +176,7 @@ final class EmailLinks {
 
     /** Makes {@link #getContentId} valid for the email. */
     void indexEmail(long emailId, ReplaySource source) {
+        allocateCollections();
         ContentKey key = indexedIds.add(emailId) ? source.findContentKey(new EmailId(emailId)) : null;
         if (key == null) {
             return;

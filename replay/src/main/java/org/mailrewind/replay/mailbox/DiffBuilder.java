@@ -1,5 +1,7 @@
 package org.mailrewind.replay.mailbox;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,7 +26,7 @@ final class DiffBuilder {
     private final Families families;
 
     /** For each listed message whose id does not begin with its email's id. */
-    private final Long2LongMap emailIdsByCopy = new Long2LongOpenHashMap(0);
+    private Long2LongMap emailIdsByCopy = Long2LongMaps.EMPTY_MAP;
 
     DiffBuilder(Planner planner, Families families) {
         this.planner = planner;
@@ -50,6 +52,7 @@ final class DiffBuilder {
     /** Lets {@link #buildChanges} find a message that {@link #listChangedIds} has not listed. */
     void addMessage(long messageId, long emailId) {
         if (new MessageId(messageId).getPosition() != emailId) {
+            emailIdsByCopy = makeMutable(emailIdsByCopy);
             emailIdsByCopy.put(messageId, emailId);
         }
     }

@@ -1,5 +1,7 @@
 package org.mailrewind.replay.plan;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -16,7 +18,7 @@ public final class ActiveRepairs {
     /** By descending undo number. */
     private final List<BoundedRepair> inForce = new ArrayList<>(1);
 
-    private final LongSet revertedUndos = new LongOpenHashSet(0);
+    private LongSet revertedUndos = LongSets.EMPTY_SET;
 
     public ActiveRepairs(List<BoundedRepair> repairs) {
         List<BoundedRepair> highestFirst = new ArrayList<>(repairs);
@@ -24,7 +26,10 @@ public final class ActiveRepairs {
         for (BoundedRepair bounded : highestFirst) {
             if (!isReverted(bounded.repair().undo())) {
                 inForce.add(bounded);
-                revertedUndos.addAll(bounded.repair().revertedUndos());
+                for (long undo : bounded.repair().revertedUndos()) {
+                    revertedUndos = makeMutable(revertedUndos);
+                    revertedUndos.add(undo);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.mailrewind.replay.plan;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -16,12 +17,12 @@ public final class Differences {
     private record Rename(long position, String otherName) {}
 
     private final Spans spans;
-    private final Map<String, Long> startsByFolder = new HashMap<>(0);
-    private final Map<String, Long> startsByCoveredFolder = new HashMap<>(0);
-    private final Map<String, List<Rename>> renamesByFolder = new HashMap<>(0);
-    private Long2LongMap startsByEmail = new Long2LongOpenHashMap(0);
+    private Map<String, Long> startsByFolder = Map.of();
+    private Map<String, Long> startsByCoveredFolder = Map.of();
+    private Map<String, List<Rename>> renamesByFolder = Map.of();
+    private Long2LongMap startsByEmail = Long2LongMaps.EMPTY_MAP;
 
-    private Long2LongMap deletionsByEmail = new Long2LongOpenHashMap(0);
+    private Long2LongMap deletionsByEmail = Long2LongMaps.EMPTY_MAP;
 
     Differences(Spans spans) {
         this.spans = spans;
@@ -29,13 +30,14 @@ public final class Differences {
 
     /** Makes the email's family affected by a difference at {@code position}. */
     public void addEmail(long emailId, long position) {
+        startsByEmail = makeMutable(startsByEmail);
         startsByEmail.mergeLong(emailId, spans.findStart(position), Math::min);
     }
 
     /** Returns the start of each email that was added since the last call. */
     public Long2LongMap takeEmailStarts() {
         Long2LongMap starts = startsByEmail;
-        startsByEmail = new Long2LongOpenHashMap(0);
+        startsByEmail = Long2LongMaps.EMPTY_MAP;
         return starts;
     }
 
@@ -51,28 +53,29 @@ public final class Differences {
 
     /** Returns the first position of each email's {@link #addDeletion} since the last call. */
     public Long2LongMap takeDeletions() {
-        if (deletionsByEmail.isEmpty()) {
-            return Long2LongMaps.EMPTY_MAP;
-        }
         Long2LongMap deletions = deletionsByEmail;
-        deletionsByEmail = new Long2LongOpenHashMap(0);
+        deletionsByEmail = Long2LongMaps.EMPTY_MAP;
         return deletions;
     }
 
     /** Announces that only one plan deletes a kept message of the email. */
     void addDeletion(long emailId, long position) {
+        deletionsByEmail = makeMutable(deletionsByEmail);
         deletionsByEmail.putIfAbsent(emailId, position);
     }
 
     void addFolder(String name, long position) {
+        startsByFolder = makeMutable(startsByFolder);
         startsByFolder.putIfAbsent(name, spans.findStart(position));
     }
 
     void addCoveredFolder(String name, long position) {
+        startsByCoveredFolder = makeMutable(startsByCoveredFolder);
         startsByCoveredFolder.putIfAbsent(name, spans.findStart(position));
     }
 
     void addRename(RenameFolder rename, long position) {
+        renamesByFolder = makeMutable(renamesByFolder);
         renamesByFolder
                 .computeIfAbsent(rename.getSource(), _ -> new ArrayList<>())
                 .add(new Rename(position, rename.getDestination()));

@@ -1,5 +1,6 @@
 package org.mailrewind.replay.plan;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,16 +12,18 @@ import java.util.function.Consumer;
 
 /** The folders of one plan, after each planned position. */
 public final class FolderHistory {
-    private final Set<String> names;
+    /** Shared with other timelines until the first change. */
+    private Set<String> names;
 
     /** The ascending positions at which each folder appeared or disappeared. */
-    private final Map<String, LongArrayList> changePositionsByName = new HashMap<>(0);
+    private Map<String, LongArrayList> changePositionsByName = Map.of();
 
     private final Consumer<String> changeListener;
     private long lastChangePosition;
 
+    /** {@code initialNames} must never change. */
     FolderHistory(Set<String> initialNames, Consumer<String> changeListener) {
-        this.names = new HashSet<>(initialNames);
+        this.names = initialNames;
         this.changeListener = changeListener;
     }
 
@@ -52,7 +55,14 @@ public final class FolderHistory {
     }
 
     void setExistence(String name, boolean exists, long position) {
-        if (exists ? names.add(name) : names.remove(name)) {
+        if (exists != names.contains(name)) {
+            names = changePositionsByName.isEmpty() ? new HashSet<>(names) : names;
+            if (exists) {
+                names.add(name);
+            } else {
+                names.remove(name);
+            }
+            changePositionsByName = makeMutable(changePositionsByName);
             changePositionsByName
                     .computeIfAbsent(name, _ -> new LongArrayList(1))
                     .add(position);

@@ -1,5 +1,8 @@
 package org.mailrewind.replay.plan;
 
+import org.mailrewind.model.FolderNames;
+import java.util.Collection;
+import static org.mailrewind.replay.LazyCollections.makeMutable;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,18 +23,26 @@ import org.mailrewind.replay.LiveMailboxView;
 public final class LiveLayout {
     private record Deletion(long position, String name) {}
 
-    private final Set<String> folders;
+    private static final Set<String> PERMANENT_FOLDERS = Collections.unmodifiableSet(new HashSet<>(FolderNames.PERMANENT));
+
+    private Set<String> folders;
+
+    /** Whether {@link #folders} must be copied before a change. */
+    private boolean sharesFolders;
+
     private final Map<String, Boolean> initialSubscriptions = new HashMap<>(0);
 
     /** For each new name, the old name by the position of the rename. */
     private final Map<String, NavigableMap<Long, String>> renamesByDestination = new HashMap<>(0);
 
-    private final Map<Long, Deletion> deletionsByFolderId = new HashMap<>(0);
+    private Map<Long, Deletion> deletionsByFolderId = Map.of();
     private boolean isDeleted;
 
     /** Builds the layout at the replay's start, by inverting the events of {@code layoutIndex} on {@code live}. */
     LiveLayout(LiveMailboxView live, List<HistoryRecord> layoutIndex) {
-        folders = new HashSet<>(live.getFolderNames());
+        Collection<String> names = live.getFolderNames();
+        sharesFolders = names.size() == PERMANENT_FOLDERS.size() && PERMANENT_FOLDERS.containsAll(names);
+        folders = sharesFolders ? PERMANENT_FOLDERS : new HashSet<>(names);
         isDeleted = live.isDeleted();
         for (HistoryRecord entry : layoutIndex.reversed()) {
             entry.getLayoutEventsList().reversed().forEach(event -> applyEvent(LayoutEvents.invert(event)));
@@ -53,12 +64,27 @@ public final class LiveLayout {
         }
         DeleteFolder delete = record.getVerb().getDeleteFolder();
         if (delete.getFolderId() != 0 && !delete.getPartial()) {
+            deletionsByFolderId = makeMutable(deletionsByFolderId);
             deletionsByFolderId.put(delete.getFolderId(), new Deletion(record.getPosition(), delete.getName()));
         }
     }
 
-    /** The caller must not change the result. */
+    /** The caller must neither change nor keep the result. */
     public Set<String> getFolders() {
+        return folders;
+    }
+
+    /** Returns the present folders as a set that never changes. */
+    Set<String> shareFolders() {
+        sharesFolders = true;
+        return folders;
+    }
+
+    private Set<String> getMutableFolders() {
+        if (sharesFolders) {
+            folders = new HashSet<>(folders);
+            sharesFolders = false;
+        }
         return folders;
     }
 
@@ -113,11 +139,11 @@ public final class LiveLayout {
 
     private void applyEvent(LayoutEvent event) {
         switch (event.getKind()) {
-            case LAYOUT_EVENT_KIND_FOLDER_CREATED -> folders.add(event.getName());
+            case LAYOUT_EVENT_KIND_FOLDER_CREATED -> getMutableFolders().add(event.getName());
             case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> removeFolder(event.getName());
             case LAYOUT_EVENT_KIND_FOLDER_RENAMED -> {
                 removeFolder(event.getName());
-                folders.add(event.getNewName());
+                getMutableFolders().add(event.getNewName());
             }
             case LAYOUT_EVENT_KIND_SUBSCRIBED, LAYOUT_EVENT_KIND_UNSUBSCRIBED -> {}
             case LAYOUT_EVENT_KIND_MAILBOX_DELETED -> isDeleted = true;
@@ -127,7 +153,7 @@ public final class LiveLayout {
     }
 
     private void removeFolder(String name) {
-        if (!folders.remove(name)) {
+        if (!getMutableFolders().remove(name)) {
             throw new IllegalStateException("the history refers to the folder '" + name + "' while it does not exist");
         }
     }

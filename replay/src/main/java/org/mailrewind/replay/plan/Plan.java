@@ -1,5 +1,7 @@
 package org.mailrewind.replay.plan;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -24,12 +26,12 @@ public final class Plan {
     private final Spans spans;
     private final long startPosition;
     private final FolderHistory folders;
-    private final Map<String, Boolean> subscriptions = new HashMap<>(0);
+    private Map<String, Boolean> subscriptions = Map.of();
 
     /** The emails that have had a repeat, or a discard live or in this plan. */
-    private final LongSet discardCandidateIds = new LongOpenHashSet(0);
+    private LongSet discardCandidateIds = LongSets.EMPTY_SET;
 
-    private final LongSet discardedEmailIds = new LongOpenHashSet(0);
+    private LongSet discardedEmailIds = LongSets.EMPTY_SET;
     private boolean isDeleted;
     private boolean hasHadOtherFolders;
 
@@ -44,7 +46,7 @@ public final class Plan {
         this.filter = filter;
         this.spans = spans;
         this.startPosition = startPosition;
-        this.folders = new FolderHistory(live.getFolders(), folderListener);
+        this.folders = new FolderHistory(live.shareFolders(), folderListener);
         this.verdicts = new VerdictSelector(repairs, filter, folders, live);
         this.isDeleted = live.isDeleted();
     }
@@ -132,6 +134,7 @@ public final class Plan {
             }
             case SUBSCRIBE -> {
                 Subscribe subscribe = outline.parseRecord().getVerb().getSubscribe();
+                subscriptions = makeMutable(subscriptions);
                 subscriptions.put(subscribe.getName(), subscribe.getSubscribed());
             }
             case DELETE_MAILBOX -> isDeleted = true;
@@ -147,6 +150,7 @@ public final class Plan {
 
     /** Announces planned emails that a Cutover has marked as discarded live. */
     void addDiscardCandidates(List<Long> emailIds) {
+        discardCandidateIds = makeMutable(discardCandidateIds);
         discardCandidateIds.addAll(emailIds);
     }
 
@@ -161,10 +165,12 @@ public final class Plan {
     }
 
     private void setDiscarded(long emailId, boolean isDiscarded) {
+        discardCandidateIds = makeMutable(discardCandidateIds);
         discardCandidateIds.add(emailId);
         if (isDiscarded) {
+            discardedEmailIds = makeMutable(discardedEmailIds);
             discardedEmailIds.add(emailId);
-        } else {
+        } else if (!discardedEmailIds.isEmpty()) {
             discardedEmailIds.remove(emailId);
         }
     }

@@ -265,10 +265,13 @@ public final class MailboxReplayer {
         for (int start = 0; start < ids.length; start += CHANGES_PER_PAGE) {
             long[] page = Arrays.copyOfRange(ids, start, Math.min(ids.length, start + CHANGES_PER_PAGE));
             MailboxDiff diff = computeChanges(page);
-            diff.getChangesList().forEach(changes::add);
-            maxChangeBytes = Stream.concat(diff.getChangesList().stream(), diff.getHiddenChangesList().stream())
-                    .mapToInt(ChangeRecord::getSerializedSize)
-                    .reduce(maxChangeBytes, Math::max);
+            for (ChangeRecord change : diff.getChangesList()) {
+                changes.add(change);
+                maxChangeBytes = Math.max(maxChangeBytes, change.getSerializedSize());
+            }
+            for (ChangeRecord change : diff.getHiddenChangesList()) {
+                maxChangeBytes = Math.max(maxChangeBytes, change.getSerializedSize());
+            }
         }
         UndoTotals totals = UndoTotalsBuilder.limitRows(getTotals(changes, computeLayoutDiff(mailbox)));
         serializedTotals = totals.toByteString();

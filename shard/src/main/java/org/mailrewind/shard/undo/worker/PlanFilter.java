@@ -1,5 +1,7 @@
 package org.mailrewind.shard.undo.worker;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -35,7 +37,7 @@ final class PlanFilter implements RepairFilter {
     private final LongConsumer scriptSteps;
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
-    private final Long2ObjectMap<EmailDescription> descriptions = new Long2ObjectOpenHashMap<>(0);
+    private Long2ObjectMap<EmailDescription> descriptions = Long2ObjectMaps.emptyMap();
 
     private long descriptionBytes;
 
@@ -165,6 +167,7 @@ final class PlanFilter implements RepairFilter {
             return;
         }
         EmailDescription description = getEvaluator().describeEmail(delivery);
+        descriptions = makeMutable(descriptions);
         descriptions.put(delivery.getPosition(), description);
         int characterCount =
                 description.getSubject().length() + description.getSender().length();

@@ -1,5 +1,8 @@
 package org.mailrewind.shard.undo.worker;
 
+import static org.mailrewind.replay.LazyCollections.makeMutable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -38,13 +41,13 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
     private final long spanStartPosition;
 
     /** The live rows of a user's script that do not count, although those of the site filter may. */
-    private final Set<RowKey> removedUserRows = new HashSet<>(0);
+    private Set<RowKey> removedUserRows = Set.of();
 
     /** The deliveries whose live rows do not count. */
-    private final LongSet refilteredPositions = new LongOpenHashSet(0);
+    private LongSet refilteredPositions = LongSets.EMPTY_SET;
 
-    private final LongSet discardedPositions = new LongOpenHashSet(0);
-    private final Long2ObjectMap<ReplayedId> idsByHash = new Long2ObjectOpenHashMap<>(0);
+    private LongSet discardedPositions = LongSets.EMPTY_SET;
+    private Long2ObjectMap<ReplayedId> idsByHash = Long2ObjectMaps.emptyMap();
 
     /** @param plan the mailbox's own */
     RepairedIds(ReplayPlan plan) {
@@ -64,25 +67,31 @@ final class RepairedIds implements UserFilterReplay.IdTracker {
 
     /** Drops the ids that {@code delivery} tracked live. */
     void removeLiveIds(DeliveryOutline delivery) {
+        refilteredPositions = makeMutable(refilteredPositions);
         refilteredPositions.add(delivery.getPosition());
     }
 
     @Override
     public void replaceUserIds(DeliveryOutline delivery, List<Long> liveHashes, List<Long> hashes) {
         if (!hashes.equals(liveHashes) || refilteredPositions.contains(delivery.getPosition())) {
-            liveHashes.forEach(hash -> removedUserRows.add(new RowKey(hash, delivery.getPosition())));
+            for (long hash : liveHashes) {
+                removedUserRows = makeMutable(removedUserRows);
+                removedUserRows.add(new RowKey(hash, delivery.getPosition()));
+            }
             addIds(delivery, hashes);
         }
     }
 
     void addIds(DeliveryOutline delivery, Collection<Long> hashes) {
         for (long hash : hashes) {
+            idsByHash = makeMutable(idsByHash);
             idsByHash.put(hash, new ReplayedId(delivery.getPosition(), delivery.getTimeMs()));
         }
     }
 
     /** Notes that this timeline discards the email of {@code delivery}. */
     void markDiscarded(DeliveryOutline delivery) {
+        discardedPositions = makeMutable(discardedPositions);
         discardedPositions.add(delivery.getPosition());
     }
 
