@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Expunge;
@@ -36,7 +37,7 @@ class MemoizedFamiliesTest {
     private static final RepairFilter FILTER = new RepairFilter() {
         @Override
         public Verdict evaluate(long undo, DeliveryOutline delivery, Predicate<String> folderExists) {
-            return VERDICTS.get((int) (delivery.getEmailId().value() % VERDICTS.size()));
+            return selectVerdict(undo, delivery.getEmailId());
         }
 
         @Override
@@ -65,6 +66,27 @@ class MemoizedFamiliesTest {
     }
 
     @Test
+    void sharedTrieGivesTheResultsOfTheRulesAfterCutovers() {
+        FamilyTrie trie = new FamilyTrie();
+        for (int seed = 0; seed < Integer.getInteger("histories", 400); seed++) {
+            trie = seed % 100 == 0 ? new FamilyTrie() : trie;
+            Random random = new Random(seed);
+            TestMailbox mailbox = new TestMailbox();
+            for (int round = 0; round < 3; round++) {
+                for (int count = 0; count < 10; count++) {
+                    logRandomVerb(mailbox, random);
+                }
+                assertThat(catchUp(startReplay(mailbox, trie), mailbox))
+                        .as("seed %d", seed)
+                        .isEqualTo(catchUp(startReplay(mailbox, null), mailbox));
+                Repair repair = mailbox.createFilterRepair(0);
+                mailbox.filters.put(repair.undo(), emailId -> selectVerdict(repair.undo(), emailId));
+                mailbox.runUndo(repair);
+            }
+        }
+    }
+
+    @Test
     void equalSequencesShareTheirNodes() {
         FamilyTrie trie = new FamilyTrie();
         for (int emailCount : List.of(1, 3)) {
@@ -81,6 +103,10 @@ class MemoizedFamiliesTest {
             assertThat(replay.computeDiff(mailbox).getChangesList()).hasSize(emailCount);
             assertThat(trie.getNodeCount()).isEqualTo(5);
         }
+    }
+
+    private static Verdict selectVerdict(long undo, EmailId emailId) {
+        return VERDICTS.get((int) (undo * emailId.value() % VERDICTS.size()));
     }
 
     private static MailboxReplay startReplay(TestMailbox mailbox, @Nullable FamilyTrie trie) {

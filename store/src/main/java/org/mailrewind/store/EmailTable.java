@@ -90,7 +90,7 @@ public final class EmailTable {
         return readHeader(id, Verification.SKIPPED).toByteArray();
     }
 
-    private ByteString readHeader(EmailId id, Verification verification) {
+    ByteString readHeader(EmailId id, Verification verification) {
         byte[] header = rows.get(HEADERS, Keys.ofPosition(mailbox, id.value()));
         if (header != null) {
             if (verification == Verification.REQUIRED && !HeaderRow.isIntact(header)) {

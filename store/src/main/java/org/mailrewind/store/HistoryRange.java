@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Rows;
 import org.mailrewind.store.segment.RecentVerbs;
@@ -63,14 +64,15 @@ final class HistoryRange implements AutoCloseable {
     }
 
     /** Returns a header block, which is valid until the next call. Ascending ids are read sequentially. */
-    ByteBuffer readHeader(EmailId id) {
+    ByteBuffer readHeader(EmailId id, Verification verification) {
         if (readsByKey) {
-            return ByteBuffer.wrap(new EmailTable(rows, mailbox).readHeader(id));
+            return ByteBuffer.wrap(
+                    new EmailTable(rows, mailbox).readHeader(id, verification).toByteArray());
         }
         if (headers == null) {
             headers = new EmailTable(rows, mailbox).openHeaders(id.value() - 1);
         }
-        return headers.read(id);
+        return headers.read(id, verification);
     }
 
     @Override

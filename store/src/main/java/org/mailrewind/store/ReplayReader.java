@@ -3,6 +3,7 @@ package org.mailrewind.store;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.replay.SummarizedRecord;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.segment.ContentKeys;
@@ -159,6 +161,22 @@ public final class ReplayReader implements AutoCloseable {
         });
     }
 
+    /**
+     * Returns the mailbox's whole records that have an entry in {@link HistoryTable#listLayoutEntries}. Returns null unless replay
+     * segments have them all, and they are small.
+     */
+    public static @Nullable List<HistoryRecord> findLayoutRecords(StoredMailbox mailbox, long position) {
+        long lastPosition = mailbox.head.lastLayoutPosition;
+        if (lastPosition <= position) {
+            return List.of();
+        }
+        ViewSegments segments = mailbox.reader instanceof ShardView view ? view.segments : null;
+        LayoutRecordCollector collector = new LayoutRecordCollector(position, lastPosition);
+        return segments != null && segments.tryVisitRequiredRows(mailbox.id, position, lastPosition, collector)
+                ? collector.records
+                : null;
+    }
+
     private SegmentEntry getEntry() {
         return Objects.requireNonNull(entry);
     }
@@ -246,7 +264,9 @@ public final class ReplayReader implements AutoCloseable {
      */
     public ByteBuffer readHeader(EmailId id, boolean isRepeat) {
         if (header == null) {
-            header = isRepeat ? ByteBuffer.wrap(mailbox.emails.readHeader(id)) : history.readHeader(id);
+            header = isRepeat
+                    ? ByteBuffer.wrap(mailbox.emails.readHeader(id))
+                    : history.readHeader(id, Verification.SKIPPED);
         }
         return header;
     }
@@ -255,6 +275,11 @@ public final class ReplayReader implements AutoCloseable {
     public ByteBuffer readHeaderFields(EmailId id, boolean isRepeat, FieldSet fields) {
         ByteBuffer selected = entry == null ? null : entry.findHeaderFields(fields);
         return selected != null ? selected : readHeader(id, isRepeat);
+    }
+
+    /** Returns whether all that was read of the current record's header came from a segment, whose builder has verified it. */
+    public boolean isHeaderVerified() {
+        return header == null && entry != null && entry.getHeaderSizeBytes() > 0;
     }
 
     /** Returns the size of the current record's {@link #readHeader}, or zero if that would take a read. */

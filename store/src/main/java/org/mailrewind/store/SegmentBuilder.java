@@ -1,6 +1,5 @@
 package org.mailrewind.store;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -9,11 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.RecordOutline;
+import org.mailrewind.store.body.DamagedContentException;
+import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentPlanner;
@@ -132,9 +134,7 @@ public final class SegmentBuilder {
             return;
         }
         EmailId id = new EmailId(position);
-        byte[] header = isStaged || record.readDelivery().isRepeat()
-                ? Keys.EMPTY_VALUE
-                : ByteString.copyFrom(history.readHeader(id).duplicate()).toByteArray();
+        byte[] header = isStaged || record.readDelivery().isRepeat() ? Keys.EMPTY_VALUE : readIntactHeader(history, id);
         EmailMetadata email = SegmentWriter.canStoreHeader(header) ? findEmail(mailbox, position) : null;
         // A salvage can have replaced the email, and then its size differs from the record's.
         if (email == null
@@ -146,6 +146,15 @@ public final class SegmentBuilder {
         long uid = record.getImageCount() == 1 ? HistoryTable.readFirstUid(new Decoder(row)) : 0;
         writer.addDelivery(
                 record, row, header, email.messageIdHash(), uid, tester.computeResults(record.readDelivery(), header));
+    }
+
+    /** Returns no bytes for a damaged header. A repair may discard an email on a segment's fields without verifying them. */
+    private static byte[] readIntactHeader(HistoryRange history, EmailId id) {
+        try {
+            return ByteRange.of(history.readHeader(id, Verification.REQUIRED)).toByteArray();
+        } catch (DamagedContentException _) {
+            return Keys.EMPTY_VALUE;
+        }
     }
 
     private static @Nullable EmailMetadata findEmail(@Nullable StoredMailbox mailbox, long emailId) {

@@ -3,6 +3,8 @@ package org.mailrewind.store;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.store.segment.ReplaySegments;
 import org.mailrewind.store.segment.SegmentReader;
@@ -21,6 +23,16 @@ final class ViewSegments implements AutoCloseable {
         SegmentReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), files::openReader);
         try {
             reader.visitRange(mailbox.value(), after, last, visitor);
+        } finally {
+            idleReaders.add(reader);
+        }
+    }
+
+    /** See {@link SegmentReader#tryVisitRequiredRows}. */
+    boolean tryVisitRequiredRows(MailboxId mailbox, long after, long last, Predicate<ByteRange> visitor) {
+        SegmentReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), files::openReader);
+        try {
+            return reader.tryVisitRequiredRows(mailbox.value(), after, last, visitor);
         } finally {
             idleReaders.add(reader);
         }

@@ -1,8 +1,9 @@
 package org.mailrewind.replay.family;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.EnumSet;

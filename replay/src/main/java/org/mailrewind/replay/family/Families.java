@@ -193,17 +193,18 @@ public final class Families {
     }
 
     private boolean canMemoize() {
-        return !followsEveryEmail
-                && table.touchedMessages == null
-                && !planner.getLiveLayout().isDeleted()
-                && !planner.getNewPlan().isDeleted();
+        return !followsEveryEmail && table.touchedMessages == null && !isDeleted();
+    }
+
+    private boolean isDeleted() {
+        return planner.getLiveLayout().isDeleted() || planner.getNewPlan().isDeleted();
     }
 
     private void observeVerb(RecordOutline outline, ReplaySource source) {
-        if (outline.getAction() == Verb.ActionCase.CUTOVER
-                || planner.getLiveLayout().isDeleted()
-                || planner.getNewPlan().isDeleted()) {
+        if (!canMemoize() && (outline.getAction() == Verb.ActionCase.CUTOVER || isDeleted())) {
             table.expandFamilies();
+        } else if (outline.getAction() == Verb.ActionCase.CUTOVER) {
+            table.memoized.replayCutover(outline.parseRecord()).forEach(table::findFamily);
         }
         context.links.observeRecord(outline);
         if (plan.getOpenRepair().cancelsVerb(outline)) {

@@ -15,7 +15,7 @@ import org.mailrewind.replay.UnchangedEmail;
  */
 public final class FamilyTrie {
     /** A node takes about a kilobyte. Frequent sequences occur early, so none is evicted. */
-    private static final int MAX_NODE_COUNT = 4096;
+    private static final int MAX_NODE_COUNT = 8192;
 
     /** Computing a node replays its whole sequence. */
     private static final int MAX_DEPTH = 24;

@@ -3,25 +3,36 @@ package org.mailrewind.replay.family;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DeliveredMessage;
+import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.DeliveryOutline;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.FragmentedRecord.Operand;
+import org.mailrewind.replay.LiveImages;
+import org.mailrewind.replay.RecordFragment;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.UnchangedEmail;
+import org.mailrewind.replay.family.FamilyStep.CutoverStep;
+import org.mailrewind.replay.family.FamilyStep.DeliveryStep;
+import org.mailrewind.replay.family.FamilyStep.VerbStep;
 import org.mailrewind.replay.family.FamilyTrie.Node;
 import org.mailrewind.replay.family.FamilyTrie.Result;
 import org.mailrewind.replay.plan.FolderHistory;
@@ -29,7 +40,7 @@ import org.mailrewind.replay.plan.Planner.PlannedDelivery;
 
 /**
  * The families of one mailbox whose state is only a node of a {@link FamilyTrie}: each has one email, delivered in the window to
- * at most one folder, and has had only uncancelled verbs on that message. For anything else the {@link FamilyTable}
+ * at most one folder, and has had only uncancelled verbs and cutovers on that message. For anything else the {@link FamilyTable}
  * <em>expands</em> the family to a {@link FamilyReplay}, by running the rules on the node's steps.
  *
  * <p>The plan has each folder that those steps mention, because a verb that removes a folder expands the families that do.
@@ -37,6 +48,8 @@ import org.mailrewind.replay.plan.Planner.PlannedDelivery;
 public final class MemoizedFamilies {
     private static final DeliveredMessage UNFETCHED_MESSAGE =
             new DeliveredMessage(1, ShownLevel.SHOWN_LEVEL_NONE, 0, 0, 0);
+
+    private static final CutoverStep NO_CHANGE = new CutoverStep(null, false);
 
     private static final class Entry {
         final long emailId;
@@ -102,17 +115,18 @@ public final class MemoizedFamilies {
                 || delivery.followsRefusal()
                 || !context.plan.getOpenRepair().refiltersDeliveries()
                 || emailId <= context.plan.getReasonStartPosition()
-                || context.planner.getSpans().precedesCutover(emailId)) {
+                || context.planner.getSpans().hasSpanOfOlderRules()) {
             return false;
         }
-        FamilyStep.Delivery planning = new FamilyStep.Delivery(planned, context.planner.findPlacements(delivery));
+        List<Placement> placements = context.planner.findPlacements(delivery);
         FragmentedRecord record = findFragments(outline);
         if (record == null || record.operands().size() != delivery.getFolderCount()) {
             return false;
         }
-        Operand operand = record.operands().isEmpty() ? null : record.operands().getFirst();
-        FamilyStep step =
-                new FamilyStep(record.action(), null, operand == null ? null : operand.images(), false, planning);
+        RecordFragment images = record.operands().isEmpty()
+                ? null
+                : record.operands().getFirst().images();
+        FamilyStep step = new DeliveryStep(record.action(), images, planned, placements);
         Entry entry = new Entry(emailId, delivered, trie.root);
         if (!tryAdvance(entry, step, emailId)) {
             return false;
@@ -149,14 +163,51 @@ public final class MemoizedFamilies {
             Operand operand = record.operands().get(index);
             Entry entry = entriesByEmail.get(operand.emailId());
             if (entry != null) {
-                FamilyStep step =
-                        new FamilyStep(record.action(), operand.namedMessage(), operand.images(), namesSeveral, null);
-                isComplete &= operand.namedMessage() != null
+                RecordFragment named = operand.namedMessage();
+                isComplete &= named != null
                         && operand.messageId() == MessageId.of(entry.emailId, 0).value()
-                        && tryAdvance(entry, step, outline.getPosition());
+                        && tryAdvance(
+                                entry,
+                                new VerbStep(record.action(), named, operand.images(), namesSeveral),
+                                outline.getPosition());
             }
         }
         return isComplete;
+    }
+
+    /** Replays an earlier Cutover for as many families as possible, and returns the emails of the others. */
+    LongList replayCutover(HistoryRecord record) {
+        MailboxDiff diff = record.getVerb().getCutover().getDiff();
+        if (diff.getDeleted() || record.getLayoutEventsCount() > 0) {
+            return new LongArrayList(entriesByEmail.keySet());
+        }
+        Long2ObjectMap<CutoverStep> stepsByEmail = new Long2ObjectOpenHashMap<>();
+        LongSet unsuitableIds = new LongOpenHashSet(0);
+        for (boolean isHidden : new boolean[] {false, true}) {
+            for (ChangeRecord change : isHidden ? diff.getHiddenChangesList() : diff.getChangesList()) {
+                long emailId = change.getEmailId();
+                if (hasEmail(emailId)
+                        && change.getMessageId() == MessageId.of(emailId, 0).value()) {
+                    stepsByEmail.put(
+                            emailId,
+                            new CutoverStep(
+                                    change.toBuilder()
+                                            .clearMessageId()
+                                            .clearEmailId()
+                                            .build(),
+                                    isHidden));
+                } else if (hasEmail(emailId)) {
+                    unsuitableIds.add(emailId);
+                }
+            }
+        }
+        for (Entry entry : entriesByEmail.values()) {
+            if (!unsuitableIds.contains(entry.emailId)
+                    && !tryAdvance(entry, stepsByEmail.getOrDefault(entry.emailId, NO_CHANGE), record.getPosition())) {
+                unsuitableIds.add(entry.emailId);
+            }
+        }
+        return new LongArrayList(unsuitableIds);
     }
 
     private @Nullable FragmentedRecord findFragments(RecordOutline outline) {
@@ -194,18 +245,20 @@ public final class MemoizedFamilies {
     private @Nullable Node tryAddNode(Entry entry, FamilyStep step) {
         FamilyTrie trie = Objects.requireNonNull(context.trie);
         Node parent = entry.node;
-        if (!trie.canAddChild(parent) || !step.canMemoize()) {
+        List<String> mentioned = trie.canAddChild(parent) ? step.findFolders() : null;
+        if (mentioned == null) {
             return null;
         }
-        List<String> folders = new ArrayList<>(step.streamFolders().distinct().toList());
-        folders.removeIf(parent::mentionsFolder);
+        Set<String> distinct = new HashSet<>(mentioned);
+        distinct.removeIf(parent::mentionsFolder);
+        List<String> folders = List.copyOf(distinct);
         if (!hasFolders(folders)) {
             return null;
         }
         List<FamilyStep> steps =
                 Stream.concat(parent.steps.stream(), Stream.of(step)).toList();
         boolean wasIndexed = parent.result != null && parent.result.isIndexed();
-        Node child = new Node(parent, steps, List.copyOf(folders), computeResult(entry.emailId, steps, wasIndexed));
+        Node child = new Node(parent, steps, folders, computeResult(entry.emailId, steps, wasIndexed));
         trie.addChild(parent, child);
         return child;
     }
@@ -235,20 +288,25 @@ public final class MemoizedFamilies {
 
     private static FamilyReplay replaySteps(
             long emailId, List<FamilyStep> steps, @Nullable DeliveredMessage delivered, ReplayContext target) {
-        FamilyStep.Delivery delivery = Objects.requireNonNull(steps.getFirst().delivery());
+        DeliveryStep delivery = (DeliveryStep) steps.getFirst();
         FamilyReplay family = FamilyReplay.startAtDelivery(emailId, delivery.planned(), delivered, target);
         target.assumesFoldersExist = true;
         for (FamilyStep step : steps) {
             HistoryRecord record = step.buildRecord(emailId);
             FamilyRecord part = new FamilyRecord(family);
-            if (record.getImagesCount() > 0) {
-                part.images.add(record.getImages(0));
+            List<MessageImages> images = LiveImages.list(record);
+            if (!images.isEmpty()) {
+                part.images.add(images.getFirst());
             }
-            if (step.delivery() != null) {
-                part.createsEmail = true;
-                part.placements = delivery.placements();
-            } else {
-                part.ordinals.add(0);
+            switch (step) {
+                case DeliveryStep _ -> {
+                    part.createsEmail = true;
+                    part.placements = delivery.placements();
+                }
+                case VerbStep _ -> part.ordinals.add(0);
+                case CutoverStep _ ->
+                    target.changedVerdicts.observeCutover(
+                            record.getVerb().getCutover().getDiff());
             }
             if (!family.tryReplayLocally(record, part, target)) {
                 family.replayRecord(record, part, 0, target);

@@ -1,9 +1,9 @@
 package org.mailrewind.replay.plan;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
-import it.unimi.dsi.fastutil.longs.LongSets;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

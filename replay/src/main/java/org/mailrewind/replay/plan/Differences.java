@@ -1,9 +1,9 @@
 package org.mailrewind.replay.plan;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
+
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

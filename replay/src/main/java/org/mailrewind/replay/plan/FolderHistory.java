@@ -1,10 +1,10 @@
 package org.mailrewind.replay.plan;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

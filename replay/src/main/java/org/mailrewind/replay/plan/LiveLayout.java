@@ -1,8 +1,8 @@
 package org.mailrewind.replay.plan;
 
-import org.mailrewind.model.FolderNames;
-import java.util.Collection;
 import static org.mailrewind.replay.LazyCollections.makeMutable;
+
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.proto.DeleteFolder;
@@ -23,7 +24,8 @@ import org.mailrewind.replay.LiveMailboxView;
 public final class LiveLayout {
     private record Deletion(long position, String name) {}
 
-    private static final Set<String> PERMANENT_FOLDERS = Collections.unmodifiableSet(new HashSet<>(FolderNames.PERMANENT));
+    private static final Set<String> PERMANENT_FOLDERS =
+            Collections.unmodifiableSet(new HashSet<>(FolderNames.PERMANENT));
 
     private Set<String> folders;
 

@@ -1,10 +1,9 @@
 package org.mailrewind.replay.plan;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
-import it.unimi.dsi.fastutil.longs.LongSets;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -92,6 +92,15 @@ public final class Spans {
                 .anyMatch(span -> span.undo() == undo && !span.rules().isAtLeast(rules));
     }
 
+    public boolean hasSpanOfOlderRules() {
+        for (int index = 0; index < spans.size(); index++) {
+            if (spans.get(index).rules() != RulesVersion.LATEST) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean hasSpanOfEarlierRelease() {
         return spans.stream().anyMatch(Span::isOfEarlierRelease);
     }

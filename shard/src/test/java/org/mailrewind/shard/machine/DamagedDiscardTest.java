@@ -3,12 +3,19 @@ package org.mailrewind.shard.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.model.Address;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.EmailSummary;
 import org.mailrewind.shard.proto.ResolvedRepair;
+import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
+import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.body.PackedBody;
 
 class DamagedDiscardTest extends ShardFixture {
@@ -33,6 +40,27 @@ class DamagedDiscardTest extends ShardFixture {
         }
 
         assertThat(countChanges(2, false)).isEqualTo(expectedChangeCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none, 1", "header, 0"})
+    void segmentHasOnlyVerifiedFields(String damagedPart, int expectedChangeCount) throws IOException {
+        deliver(TestShard.prepare(Requests.deliver("contract"), "INBOX"), damagedPart);
+        shard.updateSegments(Long.MAX_VALUE);
+        ResolvedRepair.Builder repair = ResolvedRepair.newBuilder()
+                .setUndo(1)
+                .setLastFilterVersion(Long.MAX_VALUE)
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber());
+        repair.getRepairBuilder().setFilterSource("if exists \"Subject\" { discard; }");
+
+        try (ShardView view = shard.openReplayView()) {
+            StoredMailbox mailbox = view.findMailbox(TestShard.MAILBOX);
+            MailboxReplayer replayer = new MailboxReplayer(
+                    ShardPlan.createForRepair(view, repair.build()), new Address(Requests.ADDRESS), mailbox);
+            replayer.catchUp(mailbox, () -> false);
+
+            assertThat(replayer.computeDiff(mailbox).getChangesList()).hasSize(expectedChangeCount);
+        }
     }
 
     private void deliver(Command.Builder delivery, String damagedPart) {

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.mailrewind.client.UidSet;
@@ -92,7 +93,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-40.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-40.replay7");
         assertThat(readRecordsAndSubjects()).startsWith(expected.toArray(String[]::new));
     }
 
@@ -106,7 +107,7 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(readRecordsAndSubjects()).isEqualTo(expected);
-        assertThat(listSegmentNames()).containsExactly("0-700.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-700.replay7");
     }
 
     @Test
@@ -123,7 +124,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-39.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-39.replay7");
         assertThat(countFragmentedRecords()).isEqualTo(39);
     }
 
@@ -140,8 +141,29 @@ class ReplaySegmentsTest extends ShardFixture {
             }
         }
 
-        assertThat(listSegmentNames()).containsExactly("0-400.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-400.replay7");
         assertThat(countFragmentedRecords()).isBetween(100, 300);
+    }
+
+    @Test
+    void segmentsGiveTheLayoutRecordsOnlyIfTheyCoverThem() throws IOException {
+        shard.createMailbox("bob@example.org");
+        for (int index = 0; index < 600; index++) {
+            shard.write(Requests.createFolder("bob" + index).setAddress("bob@example.org"));
+            shard.write(index % 3 == 0 ? Requests.createFolder("ann" + index) : Requests.append("Sent", "m" + index));
+            if (index % 250 == 249) {
+                shard.updateSegments(Long.MAX_VALUE);
+            }
+        }
+        assertThat(findLayoutRecords(100)).isNull();
+
+        shard.updateSegments(Long.MAX_VALUE);
+
+        assertThat(findLayoutRecords(100))
+                .isNotEmpty()
+                .isEqualTo(shard.listHistory().stream()
+                        .filter(record -> record.getPosition() > 100 && record.getLayoutEventsCount() > 0)
+                        .toList());
     }
 
     @Test
@@ -165,7 +187,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay6", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay7", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -184,7 +206,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay7");
     }
 
     @Test
@@ -199,14 +221,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay6", "15-25.replay6");
+        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay7", "15-25.replay7");
     }
 
     @Test
     void keepsSegmentsForTheWholeWindow() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("0-10.replay6", "10-20.replay6", "20-30.replay6");
+        assertThat(listSegmentNames()).containsExactly("0-10.replay7", "10-20.replay7", "20-30.replay7");
     }
 
     @Test
@@ -217,7 +239,7 @@ class ReplaySegmentsTest extends ShardFixture {
         for (int index = 0; index < 20; index++) {
             shard.updateSegments(limitBytes);
             shard.updateSegments(Long.MAX_VALUE);
-            assertThat(listSegmentNames()).containsExactly("20-30.replay6");
+            assertThat(listSegmentNames()).containsExactly("20-30.replay7");
         }
         assertThat(countVerbsWithoutSegment()).isEqualTo(20);
 
@@ -277,6 +299,12 @@ class ReplaySegmentsTest extends ShardFixture {
                     .clearScanRecord();
         }
         return cleared.build();
+    }
+
+    private @Nullable List<HistoryRecord> findLayoutRecords(long position) {
+        try (ShardView view = shard.openReplayView()) {
+            return ReplayReader.findLayoutRecords(view.findMailbox(TestShard.MAILBOX), position);
+        }
     }
 
     private void deliverSegments(int count, Duration interval) throws IOException {

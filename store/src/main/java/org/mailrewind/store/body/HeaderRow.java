@@ -36,8 +36,12 @@ public final class HeaderRow {
 
     /** Returns whether the header block matches its digest, or has none. */
     public static boolean isIntact(byte[] row) {
-        int start = getHeaderStart(row, row.length);
-        return start == 0
-                || ByteBuffer.wrap(row).getLong(1) == ContentDigest.computeDigest(row, start, row.length - start);
+        return isIntact(row, row.length);
+    }
+
+    /** Like {@link #isIntact(byte[])}, for the first {@code rowEnd} bytes of {@code row}. */
+    public static boolean isIntact(byte[] row, int rowEnd) {
+        int start = getHeaderStart(row, rowEnd);
+        return start == 0 || ByteBuffer.wrap(row).getLong(1) == ContentDigest.computeDigest(row, start, rowEnd - start);
     }
 }

@@ -47,6 +47,11 @@ final class ColumnCursor {
         return valueOrdinal == ordinal;
     }
 
+    /** Returns the lowest ordinal above that of the last {@link #seekValue} that can have a value. */
+    int getNextCandidate() {
+        return valueOrdinal < soughtOrdinal ? endOrdinal : Math.max(valueOrdinal, soughtOrdinal + 1);
+    }
+
     private void loadPage(int ordinal) throws IOException {
         SegmentIndex index = segment.loadIndex();
         int pageIndex = index.findPage(column, ordinal);

@@ -3,7 +3,9 @@ package org.mailrewind.store.segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.segment.SegmentIndex.Run;
@@ -13,6 +15,10 @@ final class SegmentCursor {
     final ReplaySegment segment;
     private final ReplaySegments segments;
     private final @Nullable ColumnCursor[] columns = new ColumnCursor[Columns.COUNT];
+
+    /** Runs ahead of the column's other cursor. */
+    private @Nullable ColumnCursor requiredRows;
+
     private @Nullable SegmentIndex index;
     private @Nullable RandomAccessFile file;
     private long fileOffset;
@@ -43,6 +49,30 @@ final class SegmentCursor {
             reportFailure(e);
         }
         return 0;
+    }
+
+    /** Visits the mailbox's values in {@link Columns#REQUIRED_ROWS}. Returns false if {@code visitor} does, or one is unreadable. */
+    boolean tryVisitRequiredRows(long mailboxId, Predicate<ByteRange> visitor) {
+        try {
+            int runIndex = isUnreadable ? -1 : loadIndex().findRun(mailboxId);
+            if (runIndex < 0) {
+                return !isUnreadable;
+            }
+            ColumnCursor rows = requiredRows == null ? new ColumnCursor(this, Columns.REQUIRED_ROWS) : requiredRows;
+            requiredRows = rows;
+            int endOrdinal = loadIndex().getEndOrdinal(runIndex);
+            for (int next = loadIndex().getRun(runIndex).firstOrdinal();
+                    next < endOrdinal;
+                    next = rows.getNextCandidate()) {
+                if (rows.seekValue(next) && !visitor.test(new ByteRange(rows.page, rows.valueStart, rows.valueEnd))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            reportFailure(e);
+            return false;
+        }
     }
 
     /** Moves to the run's next verb, which must exist. Returns false if that is unreadable. */

@@ -135,6 +135,13 @@ final class SegmentIndex {
                 bytes.getLong(offset), bytes.getLong(offset + Long.BYTES), bytes.getInt(offset + 2 * Long.BYTES));
     }
 
+    /** Returns the ordinal after the run's last, or {@link Integer#MAX_VALUE} for the last run. */
+    int getEndOrdinal(int runIndex) {
+        return runIndex + 1 == runCount
+                ? Integer.MAX_VALUE
+                : getRun(runIndex + 1).firstOrdinal();
+    }
+
     /** Returns the index of the column's last page that starts at or before {@code ordinal}, or -1. */
     int findPage(int column, int ordinal) {
         int low = 0;

@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which segment a replica builds next, and which it deletes. Thread-safe. */
 public final class SegmentPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentPlanner.class);
+
     static final int MAX_SEGMENT_COUNT = 512;
     private static final long MAX_VERBS_PER_SEGMENT = 1 << 18;
 
@@ -59,6 +63,12 @@ public final class SegmentPlanner {
                 evictedPosition = newestFirst.get(index).endPosition;
                 evictedSegmentBytes = newestFirst.get(index).sizeBytes;
                 updateCountWithRoom = 0;
+                LOG.info(
+                        "Deleting the replay segments in {} up to position {}: they exceed {} bytes or {} files",
+                        segments.directory,
+                        evictedPosition,
+                        bounds.maxSizeBytes(),
+                        MAX_SEGMENT_COUNT);
                 break;
             }
         }

@@ -3,7 +3,9 @@ package org.mailrewind.store.segment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.mime.ByteRange;
 
 /**
  * Reads mailboxes from the segments that existed when it was opened. Ascending mailbox ids make the reads sequential.
@@ -60,6 +62,22 @@ public final class SegmentReader implements AutoCloseable {
         if (position < last) {
             visitor.visitGap(position, last);
         }
+    }
+
+    /**
+     * Visits, in log order, at least the mailbox's rows without a summary after {@code after} up to {@code last}. Returns false
+     * as soon as {@code visitor} does, or a part of that range is in no readable segment.
+     */
+    public boolean tryVisitRequiredRows(long mailboxId, long after, long last, Predicate<ByteRange> visitor) {
+        long position = after;
+        for (int index = findFirstSegment(after); index < cursors.length && position < last; index++) {
+            if (segments.get(index).startPosition > position
+                    || !openCursor(index).tryVisitRequiredRows(mailboxId, visitor)) {
+                return false;
+            }
+            position = segments.get(index).endPosition;
+        }
+        return position >= last;
     }
 
     /** Returns the index of the first segment that ends after {@code position}. An undo usually needs only the newest. */

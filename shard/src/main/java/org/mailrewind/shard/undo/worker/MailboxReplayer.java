@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.MailboxTotal;
@@ -20,6 +19,7 @@ import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
@@ -111,7 +111,13 @@ public final class MailboxReplayer {
         this.initialCutover = mailbox.getLastCutover();
         ReplayPlan replayPlan =
                 plan.getReplayPlan(address).limitToHorizon(mailbox.getHorizon().position());
-        List<HistoryRecord> layoutEntries = mailbox.getHistory().listLayoutEntries(replayPlan.getStartPosition());
+        List<HistoryRecord> wholeRecords =
+                plan.usesShortcuts() ? ReplayReader.findLayoutRecords(mailbox, replayPlan.getStartPosition()) : null;
+        List<HistoryRecord> layoutEntries = wholeRecords == null
+                ? mailbox.getHistory().listLayoutEntries(replayPlan.getStartPosition())
+                : wholeRecords.stream()
+                        .map(record -> Objects.requireNonNull(HistoryRecords.toLayoutIndexEntry(record)))
+                        .toList();
         this.oldFilter = new PlanFilter(plan, replayPlan, scriptWork);
         this.newFilter = new PlanFilter(plan, replayPlan, scriptWork);
         this.hasCutoverInWindow =
@@ -122,18 +128,23 @@ public final class MailboxReplayer {
             variableSizeBytes += (long) FOLDER_OVERHEAD_BYTES * entry.getLayoutEventsCount()
                     + (long) MEMORY_PER_LAYOUT_BYTE * entry.getSerializedSize();
         }
-        this.previouslyChangedEmailIds = plan.getReplayPlan().getOpenRepair().filterRange() == null
-                ? LongSets.EMPTY_SET
-                : listChangedEmailIds(mailbox, layoutEntries);
+        this.previouslyChangedEmailIds =
+                !hasCutoverInWindow || plan.getReplayPlan().getOpenRepair().filterRange() == null
+                        ? LongSets.EMPTY_SET
+                        : listChangedEmailIds(
+                                mailbox, Objects.requireNonNullElse(wholeRecords, layoutEntries), wholeRecords != null);
     }
 
-    private static LongSet listChangedEmailIds(StoredMailbox mailbox, List<HistoryRecord> layoutEntries) {
-        LongSet emailIds = new LongOpenHashSet(0);
-        for (HistoryRecord entry : layoutEntries) {
-            HistoryRecord cutover =
-                    entry.getVerb().hasCutover() ? mailbox.getHistory().find(entry.getPosition()) : null;
-            if (cutover != null) {
-                cutover.getVerb()
+    /** {@code layoutRecords} has whole records if {@code isWhole}, and otherwise their entries in the layout index. */
+    private static LongSet listChangedEmailIds(
+            StoredMailbox mailbox, List<HistoryRecord> layoutRecords, boolean isWhole) {
+        LongSet emailIds = new LongOpenHashSet();
+        for (HistoryRecord record : layoutRecords) {
+            HistoryRecord whole = isWhole || !record.getVerb().hasCutover()
+                    ? record
+                    : mailbox.getHistory().find(record.getPosition());
+            if (whole != null) {
+                whole.getVerb()
                         .getCutover()
                         .getDiff()
                         .getChangesList()

@@ -1,9 +1,9 @@
 package org.mailrewind.shard.undo.worker;
 
 import static org.mailrewind.replay.LazyCollections.makeMutable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Objects;

@@ -133,7 +133,8 @@ final class RepairEvaluator implements AutoCloseable {
     /** Returns {@code verdict}, or throws {@link UnfilterableEmailException} if it may be a new discard on damaged bytes. */
     private Verdict checkDiscard(Verdict verdict, DeliveryOutline delivery, boolean readsBody) {
         if (verdict.getTargetsCount() == 0
-                && (delivery.getSiteVerdict().getTargetsCount() > 0 || plan.hasEarlierRepair())) {
+                && (delivery.getSiteVerdict().getTargetsCount() > 0 || plan.hasEarlierRepair())
+                && (readsBody || !live.getReader().isHeaderVerified())) {
             searchedBytes += readsBody ? delivery.getSizeBytes() : 0;
             if (!DiscardChecks.isIntact(mailbox, delivery.getEmailId(), readsBody)) {
                 throw new UnfilterableEmailException(NoChangeReason.DAMAGED);
