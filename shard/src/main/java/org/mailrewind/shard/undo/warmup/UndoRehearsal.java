@@ -53,6 +53,9 @@ public final class UndoRehearsal implements Runnable {
     private long rehearsedFilterVersion = -1;
     private long lastRunNanos = System.nanoTime() - MAX_INTERVAL.toNanos();
 
+    /** Doubles with each run, because the history that a new filter shapes accumulates only after its activation. */
+    private long intervalNanos;
+
     /** @param isAllowed ends a running rehearsal by returning false */
     public UndoRehearsal(Supplier<List<ShardContext>> replicas, BooleanSupplier isAllowed) {
         this.replicas = replicas;
@@ -76,7 +79,10 @@ public final class UndoRehearsal implements Runnable {
             try (ShardView view = shards.getFirst().openView()) {
                 filterVersion = view.getFilterVersion();
             }
-            if (filterVersion != rehearsedFilterVersion || idleNanos >= MAX_INTERVAL.toNanos()) {
+            if (filterVersion != rehearsedFilterVersion || idleNanos >= intervalNanos) {
+                intervalNanos = Math.min(
+                        2 * (filterVersion == rehearsedFilterVersion ? intervalNanos : MIN_INTERVAL.toNanos()),
+                        MAX_INTERVAL.toNanos());
                 rehearsedFilterVersion = filterVersion;
                 lastRunNanos = System.nanoTime();
                 long changeCount = runSlices(shards, CPU_TIME);
