@@ -44,7 +44,10 @@ final class Generation {
 
     final RocksDB rocks;
     /** Caches {@link Family#STATE}. */
-    final RowCache stateCache = new RowCache();
+    final RowCache stateCache = new RowCache(4096);
+
+    /** Caches {@link Family#META}. Its commits have the numbers of {@link #stateCache}'s, and are published before them. */
+    final RowCache metaCache = new RowCache(512);
 
     final SpaceReclaimer spaceReclaimer;
     final BodySegmentFiles segmentFiles;
@@ -190,14 +193,19 @@ final class Generation {
         }
     }
 
-    /** Reads a {@link Family#STATE} row through the cache. {@code options} must see every write up to {@code commit}. */
-    byte @Nullable [] getState(ReadOptions options, byte[] key, long commit, boolean fillsCache) {
+    static boolean hasRowCache(Family family) {
+        return family == Family.STATE || family == Family.META;
+    }
+
+    /** Reads a row of a family that {@link #hasRowCache}. {@code options} must see every write up to {@code commit}. */
+    byte @Nullable [] getCached(ReadOptions options, Family family, byte[] key, long commit, boolean fillsCache) {
         checkInService();
-        byte[] value = stateCache.find(key, commit);
+        RowCache cache = family == Family.STATE ? stateCache : metaCache;
+        byte[] value = cache.find(key, commit);
         if (RowCache.isMiss(value)) {
-            value = get(options, Family.STATE, key);
+            value = get(options, family, key);
             if (fillsCache) {
-                stateCache.offer(key, value, commit);
+                cache.offer(key, value, commit);
             }
         }
         return value;

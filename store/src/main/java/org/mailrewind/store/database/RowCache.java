@@ -21,7 +21,6 @@ final class RowCache {
     /** The result of {@link #find} for a row that is not cached. Compare it with {@link #isMiss}. */
     private static final byte[] MISS = new byte[0];
 
-    private static final int SLOT_COUNT = 4096;
     private static final int SLOTS_PER_SET = 8;
 
     /** Fits a folder's row with two full bitmaps. */
@@ -37,25 +36,34 @@ final class RowCache {
     /** The commit number of an empty slot. It exceeds every other. */
     private static final long EMPTY = Long.MAX_VALUE;
 
-    private final byte[] slots = new byte[SLOT_COUNT * SLOT_BYTES];
-    private final ByteBuffer headers = ByteBuffer.wrap(slots);
+    private final int slotCount;
+    private final byte[] slots;
+    private final ByteBuffer headers;
 
     /** A sequence lock per slot: odd while the slot is being written. */
-    private final AtomicIntegerArray versions = new AtomicIntegerArray(SLOT_COUNT);
+    private final AtomicIntegerArray versions;
 
     /** Finds a key's slot within its set with one CPU cache miss. */
-    private final int[] keyHashes = new int[SLOT_COUNT];
+    private final int[] keyHashes;
 
     /** Only a hint for eviction, so races on it are harmless. */
-    private final boolean[] referenced = new boolean[SLOT_COUNT];
+    private final boolean[] referenced;
 
     /** By the low bits of a key's hash: the last commit that wrote such a key, cached or not. */
-    private final long[] lastWriteCommits = new long[SLOT_COUNT];
+    private final long[] lastWriteCommits;
 
     private int evictionCursor;
     private volatile long publishedCommit;
 
-    RowCache() {
+    /** {@code slotCount} is a power of two. */
+    RowCache(int slotCount) {
+        this.slotCount = slotCount;
+        slots = new byte[slotCount * SLOT_BYTES];
+        headers = ByteBuffer.wrap(slots);
+        versions = new AtomicIntegerArray(slotCount);
+        keyHashes = new int[slotCount];
+        referenced = new boolean[slotCount];
+        lastWriteCommits = new long[slotCount];
         clear();
     }
 
@@ -133,7 +141,7 @@ final class RowCache {
     }
 
     synchronized void clear() {
-        for (int index = 0; index < SLOT_COUNT; index++) {
+        for (int index = 0; index < slotCount; index++) {
             clearSlot(index);
         }
     }
@@ -198,11 +206,11 @@ final class RowCache {
         return (int) checksum.getValue();
     }
 
-    private static int getHashIndex(int hash) {
-        return hash & (SLOT_COUNT - 1);
+    private int getHashIndex(int hash) {
+        return hash & (slotCount - 1);
     }
 
-    private static int getFirstSlotIndex(int hash) {
+    private int getFirstSlotIndex(int hash) {
         return getHashIndex(hash) / SLOTS_PER_SET * SLOTS_PER_SET;
     }
 }

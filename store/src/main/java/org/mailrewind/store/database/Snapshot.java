@@ -36,8 +36,8 @@ public final class Snapshot implements RowReader, AutoCloseable {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         checkOpen();
-        if (family == Family.STATE) {
-            return generation.getState(cachedOptions, key, commit, !bulk);
+        if (Generation.hasRowCache(family)) {
+            return generation.getCached(cachedOptions, family, key, commit, !bulk);
         }
         return generation.get(getPointReadOptions(family), family, key);
     }

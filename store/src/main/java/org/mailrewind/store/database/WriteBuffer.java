@@ -91,12 +91,9 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (write != null) {
             return write.value();
         }
-        return family == Family.STATE ? readState(key) : generation.getRow(readOptions, family, key);
-    }
-
-    private byte @Nullable [] readState(byte[] key) {
-        generation.checkInService();
-        return generation.getState(readOptions, key, generation.stateCache.getPublishedCommit(), true);
+        return Generation.hasRowCache(family)
+                ? generation.getCached(readOptions, family, key, generation.stateCache.getPublishedCommit(), true)
+                : generation.getRow(readOptions, family, key);
     }
 
     @Override
@@ -226,14 +223,17 @@ public final class WriteBuffer implements Rows, AutoCloseable {
         if (!unindexedWrites.isEmpty()) {
             batch.addWrites(Family.STATE, generation.getHandle(Family.STATE), unindexedWrites);
         }
+        generation.metaCache.updateAll(getWrites(Family.META).values());
         generation.stateCache.updateAll(getWrites(Family.STATE).values());
         generation.stateCache.updateAll(unindexedWrites);
         try {
             batch.writeTo(generation.rocks, writeOptions);
         } catch (RocksDBException e) {
+            generation.metaCache.clear();
             generation.stateCache.clear();
             throw StorageException.of(e);
         }
+        generation.metaCache.publish();
         generation.stateCache.publish();
         writesByFamily.forEach(Map::clear);
         endDeferral();

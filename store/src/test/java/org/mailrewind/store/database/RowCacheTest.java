@@ -13,15 +13,23 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.RowReader;
 import org.mailrewind.store.kv.Rows;
 
 /** Cursors bypass the cache, so they give the expected value of every cached read. */
+@ParameterizedClass
+@EnumSource(names = {"STATE", "META"})
 class RowCacheTest {
     private static final byte[] KEY = {1};
     private static final byte[] OTHER_KEY = {2};
+
+    @Parameter
+    private Family family;
 
     @AutoClose
     private final StorageEngine engine = new StorageEngine(32 << 20, 2);
@@ -36,16 +44,16 @@ class RowCacheTest {
             byte[] small = {1};
             // The row is cached, changed, deleted, cached again, and grown beyond a slot.
             for (byte[] value : Arrays.asList(small, new byte[] {2}, null, small, new byte[1000], small)) {
-                byte[] previous = buffer.get(Family.STATE, KEY);
+                byte[] previous = buffer.get(family, KEY);
                 buffer.commit();
                 try (Snapshot before = database.openSnapshot()) {
                     write(buffer, KEY, value);
                     buffer.commit();
-                    assertThat(buffer.get(Family.STATE, KEY)).isEqualTo(value);
-                    assertThat(before.get(Family.STATE, KEY)).isEqualTo(previous);
+                    assertThat(buffer.get(family, KEY)).isEqualTo(value);
+                    assertThat(before.get(family, KEY)).isEqualTo(previous);
                 }
                 try (Snapshot after = database.openSnapshot()) {
-                    assertThat(after.get(Family.STATE, KEY)).isEqualTo(value);
+                    assertThat(after.get(family, KEY)).isEqualTo(value);
                 }
             }
         }
@@ -58,9 +66,21 @@ class RowCacheTest {
                 Snapshot stale = database.openSnapshot()) {
             write(buffer, KEY, new byte[] {2});
             buffer.commit();
-            assertThat(stale.get(Family.STATE, KEY)).isNull();
-            assertThat(buffer.get(Family.STATE, KEY)).containsExactly(2);
-            assertThat(stale.get(Family.STATE, KEY)).isNull();
+            assertThat(stale.get(family, KEY)).isNull();
+            assertThat(buffer.get(family, KEY)).containsExactly(2);
+            assertThat(stale.get(family, KEY)).isNull();
+        }
+    }
+
+    @Test
+    void familiesDoNotShareARow() throws IOException {
+        try (Database database = new Database(engine, directory.resolve("database"));
+                WriteBuffer buffer = database.openWriteBuffer()) {
+            write(buffer, KEY, new byte[] {2});
+            buffer.commit();
+            assertThat(buffer.get(family, KEY)).containsExactly(2);
+            assertThat(buffer.get(family == Family.META ? Family.STATE : Family.META, KEY))
+                    .isNull();
         }
     }
 
@@ -99,7 +119,7 @@ class RowCacheTest {
     }
 
     /** The counter alternates between two rows, so each commit deletes one and creates the other. */
-    private static void incrementCounter(Database database, AtomicInteger committedCounter) {
+    private void incrementCounter(Database database, AtomicInteger committedCounter) {
         try (WriteBuffer buffer = database.openWriteBuffer()) {
             for (int counter = 1; counter <= 200_000; counter++) {
                 byte[] value =
@@ -112,15 +132,15 @@ class RowCacheTest {
         }
     }
 
-    private static int readCounter(RowReader rows) {
-        byte[] even = rows.get(Family.STATE, KEY);
-        byte[] odd = rows.get(Family.STATE, OTHER_KEY);
+    private int readCounter(RowReader rows) {
+        byte[] even = rows.get(family, KEY);
+        byte[] odd = rows.get(family, OTHER_KEY);
         assertThat(even == null || odd == null).as("at most one row exists").isTrue();
         byte[] value = even != null ? even : odd;
         return value == null ? 0 : ByteBuffer.wrap(value).getInt();
     }
 
-    private static void writeRandomRows(Database database) {
+    private void writeRandomRows(Database database) {
         Random random = new Random(2);
         try (WriteBuffer buffer = database.openWriteBuffer()) {
             for (int i = 0; i < 50_000; i++) {
@@ -142,18 +162,18 @@ class RowCacheTest {
         return new byte[] {(byte) (number >> 8), (byte) number};
     }
 
-    private static void checkRead(RowReader rows, byte[] key) {
-        byte[] actual = rows.get(Family.STATE, key);
-        try (Cursor cursor = rows.scan(Family.STATE, key, Arrays.copyOf(key, key.length + 1))) {
+    private void checkRead(RowReader rows, byte[] key) {
+        byte[] actual = rows.get(family, key);
+        try (Cursor cursor = rows.scan(family, key, Arrays.copyOf(key, key.length + 1))) {
             assertThat(actual).isEqualTo(cursor.next() ? cursor.getValue() : null);
         }
     }
 
-    private static void write(Rows rows, byte[] key, byte @Nullable [] value) {
+    private void write(Rows rows, byte[] key, byte @Nullable [] value) {
         if (value == null) {
-            rows.delete(Family.STATE, key);
+            rows.delete(family, key);
         } else {
-            rows.put(Family.STATE, key, value);
+            rows.put(family, key, value);
         }
     }
 }
