@@ -18,12 +18,14 @@ import java.util.stream.IntStream;
  * @param foreignNanos the time that those CPUs have spent on other processes, in interrupts, or waiting for a disk. It
  *     omits steal time, which no scheduling within the machine can change.
  */
-record CpuUsage(long timeNanos, int cpuCount, long foreignNanos) {
+record CpuUsage(long timeNanos, int cpuCount, long foreignNanos, long idleNanos) {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final String AFFINITY_PREFIX = "Cpus_allowed:";
 
     /** In a CPU's line of /proc/stat: user, nice, system, iowait, irq and softirq. */
     private static final int[] BUSY_COLUMNS = {1, 2, 3, 5, 6, 7};
+
+    private static final int IDLE_COLUMN = 4;
 
     /** Needs Linux. */
     static CpuUsage readTotals() {
@@ -48,24 +50,19 @@ record CpuUsage(long timeNanos, int cpuCount, long foreignNanos) {
                 .orElseThrow();
         int cpuCount = 0;
         long tickCount = 0;
+        long idleTickCount = 0;
         for (String line : statLines) {
             if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
                 String[] columns = line.split(" ", -1);
                 if (affinity.testBit(Integer.parseInt(columns[0].substring("cpu".length())))) {
                     cpuCount++;
+                    idleTickCount += Long.parseLong(columns[IDLE_COLUMN]);
                     tickCount += IntStream.of(BUSY_COLUMNS)
                             .mapToLong(column -> Long.parseLong(columns[column]))
                             .sum();
                 }
             }
         }
-        return new CpuUsage(timeNanos, cpuCount, tickCount * TICK_NANOS - processNanos);
-    }
-
-    /** Returns whether the foreign time since {@code earlier} is below {@code share} of the CPUs' time. */
-    boolean isForeignShareBelow(CpuUsage earlier, double share) {
-        return cpuCount > 0
-                && cpuCount == earlier.cpuCount
-                && foreignNanos - earlier.foreignNanos < share * cpuCount * (timeNanos - earlier.timeNanos);
+        return new CpuUsage(timeNanos, cpuCount, tickCount * TICK_NANOS - processNanos, idleTickCount * TICK_NANOS);
     }
 }

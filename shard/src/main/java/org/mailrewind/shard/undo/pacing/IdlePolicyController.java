@@ -25,11 +25,11 @@ final class IdlePolicyController {
 
     static final long INTERVAL_MS = 50;
 
-    /** A worker that has run for less of an interval is starved, or has too little work to delay anyone. */
-    private static final double MIN_RUNNING_SHARE = 0.1;
+    /** A worker that has run for less of an interval is starved, or has no work. */
+    private static final double MIN_RUNNING_SHARE = 0.01;
 
-    /** How long such a worker keeps the ordinary policy, so that an undo advances on a saturated node. */
-    static final int RECOVERY_INTERVAL_COUNT = 6;
+    /** While the workers' time and the idle time are a smaller share of the cores, the workers need their weight. */
+    private static final double MIN_SPARE_SHARE = 0.15;
 
     private static final double MAX_FOREIGN_SHARE = 1.0 / 3;
 
@@ -40,18 +40,21 @@ final class IdlePolicyController {
         final Worker worker;
         long cpuNanos;
         boolean isIdle;
-        int recoveryIntervalCount;
 
         WorkerState(Worker worker) {
             this.worker = worker;
         }
     }
 
+    private record Totals(CpuUsage usage, long workerNanos) {}
+
     private final LongSupplier nanoClock;
     private final Supplier<CpuUsage> usageReader;
     private final List<WorkerState> workers = new CopyOnWriteArrayList<>();
-    private final Deque<CpuUsage> usageWindow = new ArrayDeque<>();
+    private final Deque<Totals> usageWindow = new ArrayDeque<>();
     private long lastUpdateNanos;
+    private long workerNanos;
+    private boolean allowsIdlePolicy;
     private volatile boolean isMachineDedicated;
 
     IdlePolicyController(LongSupplier nanoClock, Supplier<CpuUsage> usageReader) {
@@ -78,35 +81,36 @@ final class IdlePolicyController {
         for (WorkerState state : workers) {
             long runningNanos = state.worker.getCpuNanos() - state.cpuNanos;
             state.cpuNanos += runningNanos;
+            workerNanos += Math.max(0, runningNanos);
             isAnyActive |= runningNanos > 0;
-            boolean isRunning = runningNanos >= minRunningNanos;
-            state.recoveryIntervalCount =
-                    state.isIdle && !isRunning ? RECOVERY_INTERVAL_COUNT : Math.max(0, state.recoveryIntervalCount - 1);
-            boolean isIdle = isMachineDedicated && isRunning && state.recoveryIntervalCount == 0;
+            boolean isIdle = allowsIdlePolicy && runningNanos >= minRunningNanos;
             if (isIdle != state.isIdle) {
                 state.worker.setIdlePolicy(isIdle);
                 state.isIdle = isIdle;
             }
         }
-        boolean isDedicated = false;
-        try {
-            if (isAnyActive) {
-                isDedicated = sampleUsage();
-            } else {
-                usageWindow.clear();
-            }
-        } finally {
-            isMachineDedicated = isDedicated;
+        // If the reader throws, the next update ends the policy.
+        allowsIdlePolicy = false;
+        if (isAnyActive) {
+            recordTotals(new Totals(usageReader.get(), workerNanos));
+        } else {
+            usageWindow.clear();
+            isMachineDedicated = false;
         }
     }
 
-    private boolean sampleUsage() {
-        CpuUsage usage = usageReader.get();
-        if (usageWindow.size() > USAGE_WINDOW_INTERVAL_COUNT) {
+    private void recordTotals(Totals totals) {
+        usageWindow.addLast(totals);
+        if (usageWindow.size() > USAGE_WINDOW_INTERVAL_COUNT + 1) {
             usageWindow.removeFirst();
         }
-        CpuUsage earliest = usageWindow.peekFirst();
-        usageWindow.addLast(usage);
-        return earliest != null && usage.isForeignShareBelow(earliest, MAX_FOREIGN_SHARE);
+        CpuUsage first = usageWindow.getFirst().usage();
+        CpuUsage last = totals.usage();
+        double capacityNanos = (double) last.cpuCount() * (last.timeNanos() - first.timeNanos());
+        long spareNanos = last.idleNanos() - first.idleNanos() + totals.workerNanos() - usageWindow.getFirst().workerNanos();
+        isMachineDedicated = capacityNanos > 0
+                && last.cpuCount() == first.cpuCount()
+                && last.foreignNanos() - first.foreignNanos() < MAX_FOREIGN_SHARE * capacityNanos;
+        allowsIdlePolicy = isMachineDedicated && spareNanos >= MIN_SPARE_SHARE * capacityNanos;
     }
 }

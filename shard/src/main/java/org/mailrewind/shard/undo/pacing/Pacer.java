@@ -43,6 +43,9 @@ public final class Pacer {
     /** Bounds the wait after work that could not be delayed, such as a task during which writes are held. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Work is charged when its quantum ends, which a preemption or a pause can delay by about this long. */
+    private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final int workerCount;
@@ -84,7 +87,7 @@ public final class Pacer {
         long nowNanos = getNanos();
         long durationNanos = nowNanos - startNanos;
         chargedNanos += durationNanos;
-        long delayNanos = Math.max(throttleExpiryNanos - nowNanos, -durationNanos) + (long) (durationNanos / allowance);
+        long delayNanos = Math.max(throttleExpiryNanos - nowNanos, -MAX_CREDIT_NANOS) + (long) (durationNanos / allowance);
         throttleExpiryNanos = nowNanos + Math.min(delayNanos, MAX_DELAY_NANOS);
         return Math.clamp(delayNanos, 0, MAX_DELAY_NANOS);
     }
@@ -98,10 +101,9 @@ public final class Pacer {
         double otherCores = (double) (sample.processCpuNanos() - chargedNanos) / sample.durationNanos();
         double utilization = sample.areWorkersPreemptible() ? PREEMPTIBLE_TARGET_UTILIZATION : TARGET_UTILIZATION;
         double next = allowance + ALLOWANCE_GAIN * (utilization * sample.coreCount() - otherCores - allowance);
-        if (!sample.areWorkersPreemptible()
-                && isBusy()
-                && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS) {
-            next = Math.min(next, allowance * DECREASE_FACTOR);
+        if (!sample.areWorkersPreemptible()) {
+            boolean areClientsSlow = isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS;
+            next = Math.min(Math.min(next, sample.coreCount()), areClientsSlow ? allowance * DECREASE_FACTOR : next);
         }
         allowance =
                 Math.max(next, Math.max(MIN_CORE_SHARE * sample.coreCount(), Math.min(MIN_THREAD_COUNT, workerCount)));

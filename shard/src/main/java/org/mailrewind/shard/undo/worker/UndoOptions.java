@@ -37,6 +37,7 @@ public record UndoOptions(
 
     public static UndoOptions defaults() {
         Runtime runtime = Runtime.getRuntime();
-        return new UndoOptions(runtime.availableProcessors(), runtime.maxMemory() / 4);
+        // A worker waits for the disk, a lock or its next task for about a fifth of the time.
+        return new UndoOptions(Math.ceilDiv(3 * runtime.availableProcessors(), 2), runtime.maxMemory() / 4);
     }
 }

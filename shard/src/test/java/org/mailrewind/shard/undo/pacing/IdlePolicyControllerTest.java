@@ -16,6 +16,8 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
     private long nowNanos;
     private long workerNanos;
     private long foreignNanos;
+    private long idleNanos;
+    private double idleCores = 2;
     private boolean isIdle;
     private boolean isUsageUnreadable;
     private final IdlePolicyController controller = new IdlePolicyController(() -> nowNanos, this::readUsage);
@@ -54,13 +56,17 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
     }
 
     @Test
-    void workerOnASaturatedNodeMostlyKeepsItsWeight() {
-        int idleCount = 0;
-        for (int interval = 0; interval < 700; interval++) {
-            idleCount += countIdleIntervals(1, isIdle ? 0.003 : 0.17, 1);
-        }
+    void workerOnASaturatedNodeKeepsItsWeight() {
+        countIdleIntervals(100, 0.5, 1);
+        idleCores = 0;
 
-        assertThat(idleCount).isBetween(1, 100);
+        assertThat(countIdleIntervals(100, 0.17, 1)).isLessThan(5);
+        assertThat(controller.isMachineDedicated()).isTrue();
+    }
+
+    @Test
+    void workerWithLittleWorkGetsTheIdlePolicy() {
+        assertThat(countIdleIntervals(100, 0.05, 1)).isEqualTo(98);
     }
 
     @Test
@@ -86,7 +92,7 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
         List<String> statusLines = List.of("Cpus_allowed:\t1,00000002", "Cpus_allowed_list:\t1,32");
 
         assertThat(CpuUsage.parseTotals(7, statusLines, statLines, 1_000_000_000))
-                .isEqualTo(new CpuUsage(7, 2, 630_000_000));
+                .isEqualTo(new CpuUsage(7, 2, 630_000_000, 20_000_000_000L));
     }
 
     private int countIdleIntervals(int intervalCount, double workerCores, double foreignCores) {
@@ -95,6 +101,7 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
             nowNanos += INTERVAL_NANOS;
             workerNanos += (long) (workerCores * INTERVAL_NANOS);
             foreignNanos += (long) (foreignCores * INTERVAL_NANOS);
+            idleNanos += (long) (idleCores * INTERVAL_NANOS);
             controller.updatePolicies();
             idleCount += isIdle ? 1 : 0;
         }
@@ -105,7 +112,7 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
         if (isUsageUnreadable) {
             throw new UncheckedIOException(new IOException("Too many open files"));
         }
-        return new CpuUsage(nowNanos, CPU_COUNT, foreignNanos);
+        return new CpuUsage(nowNanos, CPU_COUNT, foreignNanos, idleNanos);
     }
 
     @Override

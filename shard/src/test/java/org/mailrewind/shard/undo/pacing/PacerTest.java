@@ -55,6 +55,20 @@ class PacerTest {
         assertThat(measureUndoCores(8, 2, 3 * USUAL_LATENCY_MS)).isCloseTo(5.6, withinPercentage(5));
     }
 
+    @Test
+    void workersWithinTheAllowanceNeverSleep() {
+        Pacer pacer = new Pacer(8, () -> nowNanos);
+
+        // One worker runs, and the quanta of six preempted ones end together.
+        for (int millisecond = 1; millisecond <= 1000; millisecond++) {
+            nowNanos += MILLISECOND;
+            assertThat(pacer.chargeWork(nowNanos - MILLISECOND)).isZero();
+            for (int worker = 0; worker < 6 && millisecond % 10 == 0; worker++) {
+                assertThat(pacer.chargeWork(nowNanos - 10 * MILLISECOND)).isZero();
+            }
+        }
+    }
+
     /** Simulates one worker per core, with quanta of 1 ms, and returns how many ran on average in the last interval. */
     private double measureUndoCores(int coreCount, double liveCores, double latencyMs) {
         Pacer pacer = new Pacer(coreCount, () -> nowNanos);

@@ -1,0 +1,65 @@
+# Giving an undo the cores that clients leave
+
+**Problem.** [At full size](where-the-time-goes-0.4.0.md), unfinished nodes idled 0.8 to 1.3 cores while their workers waited for one, an overloaded node ran 1.0
+to 1.8 workers, and nodes with steal time were the tail. All figures below are from **a shared machine** with a load average above 100 and 10 to 27% steal time.
+
+## What the pacer did
+
+**Wrong guess: the target of 85%.** That is 6.8 cores for the process, which used 4.3 to 4.7, so it never applied. The latency back-off did. It lowers the
+allowance by 15% in each 100 ms in which requests take twice their usual time, down to 40% of the cores, and it counts the workers' *wall* time. In the commit, workers
+ran on 1.09 cores and waited on 2.3, which is that floor of 3.2. So the less CPU time a node had, the slower its clients were, and the fewer cores its undo got. Fewer workers
+also cure few of that latency's causes: steal time, a slow follower, a collector's pause and a cutover on the apply thread.
+
+A paced worker also sleeps after each millisecond. Its virtual CPU then halts, and on a busy host the next thread to wake waits for the host's scheduler.
+
+## Scheduling policies
+
+A C program on 4 cores: requests arrive at random and pass through 8 threads of 0.1 ms each, beside 4 spinning workers. The variants took turns of 0.4 s, 8 to 12 times.
+Work is in uncalibrated units.
+
+| Workers | 1,000 requests/s: p50; p99, ms | Work | 2,000 requests/s: p50; p99, ms | Work |
+| --- | --- | --- | --- | --- |
+| None | 7.9; 31 | | 13.3; 44 | |
+| Nice 7, paced to 40% as at the floor | 10.5; 48 | 0.66 | 15.0; 45 | 0.62 |
+| Nice 7 | 5.4; 49 | 2.74 | 17.7; 96 | 2.21 |
+| Nice 19 | 3.1; 48 | 3.18 | 15.8; 74 | 2.06 |
+| Nice 7, `SCHED_BATCH`, slices of 30 ms | 3.6; 36 | 3.42 | 15.9; 98 | 2.34 |
+| The same at nice 19 | 3.7; 94 | 3.09 | 7.2; 61 | 2.43 |
+| **`SCHED_IDLE`** | **1.9; 27** | 2.74 | **1.9; 17** | 2.22 |
+
+`SCHED_IDLE` did four times the paced work, and requests were faster than without any worker, probably because no virtual CPU halted. It differs from a low weight in that
+Linux places a waking thread on such a core as on an idle one, and preempts at once instead of at the next tick of 4 ms.
+
+One storage node on 3 cores, 2.5 million verbs, 380 operations/s; successive warm undos in rotating order. The front-end, the generator and the command shared a fourth core, which decided the latency.
+
+| Workers | Undo, s | p99 (before), ms |
+| --- | --- | --- |
+| Paced as in 0.4.0 | 13.4; 12.6 | 73 (46); 69 (58) |
+| `SCHED_IDLE`, unpaced | 10.3; 10.2; 10.3 | 73 (84); 87 (55); 66 (52) |
+| Nice 7, unpaced | 8.1; 8.8 | 59 (65); 68 (42) |
+| Nice 7 with long slices, unpaced | 10.5 | 91 (48) |
+
+Nice 7 was faster here, probably because other programs used the same cores and Linux moves their threads to one that looks idle. It was not chosen, because it doubled the model's p99 at the higher rate.
+
+## Design
+
+`SCHED_IDLE` has a weight of 3 against 1,024. A starved worker may hold a lock, or keep every thread waiting at a safepoint. So `IdlePolicyController` grants it per worker, every 50 ms:
+
+- **Only to a worker that got a tenth of a core** in the last interval. Any other returns to nice 7 for 300 ms. A resting worker therefore starts a small undo or an inspection as before.
+- **Only while other processes, interrupts and disk waits take less than a third of the cores.** A safepoint then leaves a core for the worker. Steal time does not count.
+  Several nodes on one machine, and an undo that the disk limits, keep the pacer of 0.4.0 with its back-off.
+- **Only if the process may leave the policy again,** which Linux ties to `RLIMIT_NICE`. Two pools, one of each policy, would need no permission, but could not rescue a task that has started.
+
+The target is then 95%, because a cgroup's quota stops all threads alike.
+
+## Background work
+
+The deferral ended a second after a node's own work, and after 30 s in any case. Nodes that had finished thus compacted and checkpointed while they replicated for the
+unfinished, and rehearsed, because the undo had changed the filter. An undo at twice the peak lost its deferral halfway. It now continues for as long as the work lasted, up to 15 s,
+and ends after 60 s. The limits on level-0 files, the log's size and free space are unchanged. Asking the coordinator whether any shard is unfinished would be exact, but needs a message to every node.
+Its gain was not measured: it needs nodes on separate machines.
+
+## Fixed costs
+
+- **The command's start** read the feature level from `GET /cluster`, which waits for an answer from every node, and for 2 s if one is frozen. It now asks one node. What remains is
+  flat: picocli's reflection 36% of the CPU time, and 19% for opening every jar to look for a `System.LoggerFinder`, on another thread.
