@@ -154,7 +154,10 @@ public final class ShardHost implements AutoCloseable {
         segmentUpdater = new ReplaySegmentUpdater(replicas.values(), options.dataDirectory(), deferral, registry);
         long warmUpMs = UndoWarmUp.CHECK_INTERVAL.toMillis();
         UndoWarmUp warmUp = new UndoWarmUp(
-                resources.engine, options.dataDirectory().resolve("undo-warm-up"), this::countRetainedVerbs);
+                resources.engine,
+                options.dataDirectory().resolve("undo-warm-up"),
+                this::countRetainedVerbs,
+                deferral::isActive);
         warmUpTimer.scheduleWithFixedDelay(warmUp, warmUpMs, warmUpMs, TimeUnit.MILLISECONDS);
         rehearsal = new UndoRehearsal(
                 () -> replicas.values().stream()

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  *     omits steal time, which no scheduling within the machine can change.
  */
 record CpuUsage(long timeNanos, int cpuCount, long foreignNanos, long idleNanos) {
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final String AFFINITY_PREFIX = "Cpus_allowed:";
 
@@ -34,8 +36,7 @@ record CpuUsage(long timeNanos, int cpuCount, long foreignNanos, long idleNanos)
                     System.nanoTime(),
                     Files.readAllLines(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1),
                     Files.readAllLines(Path.of("/proc/stat"), StandardCharsets.ISO_8859_1),
-                    ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                            .getProcessCpuTime());
+                    SYSTEM.getProcessCpuTime());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

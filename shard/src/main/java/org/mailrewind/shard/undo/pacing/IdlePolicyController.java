@@ -107,7 +107,10 @@ final class IdlePolicyController {
         CpuUsage first = usageWindow.getFirst().usage();
         CpuUsage last = totals.usage();
         double capacityNanos = (double) last.cpuCount() * (last.timeNanos() - first.timeNanos());
-        long spareNanos = last.idleNanos() - first.idleNanos() + totals.workerNanos() - usageWindow.getFirst().workerNanos();
+        long spareNanos = last.idleNanos()
+                - first.idleNanos()
+                + totals.workerNanos()
+                - usageWindow.getFirst().workerNanos();
         isMachineDedicated = capacityNanos > 0
                 && last.cpuCount() == first.cpuCount()
                 && last.foreignNanos() - first.foreignNanos() < MAX_FOREIGN_SHARE * capacityNanos;

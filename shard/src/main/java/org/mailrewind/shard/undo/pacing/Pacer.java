@@ -87,7 +87,8 @@ public final class Pacer {
         long nowNanos = getNanos();
         long durationNanos = nowNanos - startNanos;
         chargedNanos += durationNanos;
-        long delayNanos = Math.max(throttleExpiryNanos - nowNanos, -MAX_CREDIT_NANOS) + (long) (durationNanos / allowance);
+        long delayNanos =
+                Math.max(throttleExpiryNanos - nowNanos, -MAX_CREDIT_NANOS) + (long) (durationNanos / allowance);
         throttleExpiryNanos = nowNanos + Math.min(delayNanos, MAX_DELAY_NANOS);
         return Math.clamp(delayNanos, 0, MAX_DELAY_NANOS);
     }
@@ -102,7 +103,8 @@ public final class Pacer {
         double utilization = sample.areWorkersPreemptible() ? PREEMPTIBLE_TARGET_UTILIZATION : TARGET_UTILIZATION;
         double next = allowance + ALLOWANCE_GAIN * (utilization * sample.coreCount() - otherCores - allowance);
         if (!sample.areWorkersPreemptible()) {
-            boolean areClientsSlow = isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS;
+            boolean areClientsSlow =
+                    isBusy() && latencyMs > referenceLatencyMs * ALLOWED_LATENCY_FACTOR + ALLOWED_DELAY_MS;
             next = Math.min(Math.min(next, sample.coreCount()), areClientsSlow ? allowance * DECREASE_FACTOR : next);
         }
         allowance =

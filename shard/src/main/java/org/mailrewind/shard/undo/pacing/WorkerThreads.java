@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo.pacing;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 /** Creates the undo's workers as {@link BackgroundThreads}, and runs an {@link IdlePolicyController} for them. */
 public final class WorkerThreads implements ThreadFactory {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerThreads.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** It makes no call after its thread has exited, because the kernel may give the id to another process. */
     private static final class KernelThread implements IdlePolicyController.Worker {
@@ -20,7 +22,7 @@ public final class WorkerThreads implements ThreadFactory {
 
         @Override
         public long getCpuNanos() {
-            return ManagementFactory.getThreadMXBean().getThreadCpuTime(javaThreadId);
+            return THREADS.getThreadCpuTime(javaThreadId);
         }
 
         @Override

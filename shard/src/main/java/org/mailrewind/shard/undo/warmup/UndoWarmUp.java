@@ -5,6 +5,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UndoDirective;
@@ -31,6 +32,7 @@ public final class UndoWarmUp implements Runnable {
     private static final long MIN_RETAINED_VERB_COUNT = 200_000;
 
     private static final int UNDO_COUNT = 8;
+    private static final Duration DEFERRAL_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The JVM optimizes a method after 5,000 to 15,000 calls, and many are called once per mailbox. */
     private static final int MAILBOXES_PER_UNDO = 1_000;
@@ -38,13 +40,17 @@ public final class UndoWarmUp implements Runnable {
     private final StorageEngine engine;
     private final Path directory;
     private final LongSupplier retainedVerbCount;
+    private final BooleanSupplier isDeferred;
     private boolean hasRun;
     private volatile boolean isFinished;
 
-    public UndoWarmUp(StorageEngine engine, Path directory, LongSupplier retainedVerbCount) {
+    /** While {@code isDeferred} holds, no further synthetic undo starts. */
+    public UndoWarmUp(
+            StorageEngine engine, Path directory, LongSupplier retainedVerbCount, BooleanSupplier isDeferred) {
         this.engine = engine;
         this.directory = directory;
         this.retainedVerbCount = retainedVerbCount;
+        this.isDeferred = isDeferred;
     }
 
     @Override
@@ -83,6 +89,9 @@ public final class UndoWarmUp implements Runnable {
             UndoDirective.Builder directive = UndoDirective.newBuilder().setActiveFilter(SyntheticMail.ACTIVE_FILTER);
             long changeCount = 0;
             for (int undo = 1; undo <= UNDO_COUNT; undo++) {
+                while (isDeferred.getAsBoolean()) {
+                    Thread.sleep(DEFERRAL_POLL_INTERVAL);
+                }
                 // Every fourth window also covers the previous undo.
                 if (undo % 4 != 2) {
                     directive.setRewindPoint(Point.newBuilder().setTimeMs(shard.getTimeMs() + 1));
