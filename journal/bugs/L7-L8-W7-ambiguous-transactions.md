@@ -28,7 +28,7 @@ Another developer (a model) checked the argument. It holds for the three cases a
 | --- | --- | --- |
 | W7: the completion's outcome was unknown after 2 s, as in a failover. The connection closed, and if the completion had applied, the retry was stored again. | The front-end repeats the same request for up to 2 minutes, until the shard answers or the sender leaves. The cost is that wait. | `ShardRouteTest.repeatsACallWithAnUnknownOutcomeUntilItsResolutionDeadline` |
 | L7: two concurrent emails without `Received` and Message-ID that differed only in `Envelope-to`, `Return-path` or `Delivery-date` counted as one, so one was stored twice and the other not at all. | No MTA has relayed them, so from feature level 3 all of their bytes count. | `DeliveryFailureTest.anonymousEmailsThatDifferInAPerAttemptFieldAreDistinct` |
-| L8: a single dot after a bare LF proves that the sender does not stuff there. | Later doubled dots of that email are kept. Earlier ones are already hashed and spooled. | `DataReaderTest` |
+| L8: a single dot after a bare LF proves that the sender does not stuff there. | Later doubled dots of that email are kept. Since 0.5.0, earlier ones are restored in the spool at the end; each dot after a bare LF before that line was one of them, so one offset records them all. | `DataReaderTest` |
 
 The first two were found by reading the code, and were not reproduced on a cluster.
 

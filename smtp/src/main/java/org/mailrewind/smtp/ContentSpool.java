@@ -3,6 +3,7 @@ package org.mailrewind.smtp;
 import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.mailrewind.client.EmailSpool;
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ContentSpool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ContentSpool.class);
+    private static final int MOVE_BUFFER_BYTES = 64 << 10;
 
     private final EmailSpool spool;
     private final ReservedFieldFilter fieldFilter = new ReservedFieldFilter();
@@ -49,6 +51,45 @@ final class ContentSpool implements AutoCloseable {
             submitTask(() -> spool.append(bytes));
         }
         return lastTask;
+    }
+
+    /** Doubles the {@code count} dots that follow a bare LF before {@code endOffset}. The next {@link #flush} awaits that. */
+    void restoreDots(int endOffset, int count) {
+        boolean isExtended = !needsFile && spool.tryAppendToHeap(ByteBuffer.allocate(count));
+        needsFile = !isExtended;
+        var _ = flush();
+        var _ = submitTask(() -> {
+            if (hasFailed) {
+                return;
+            }
+            for (int remaining = isExtended ? 0 : count; remaining > 0; remaining -= MOVE_BUFFER_BYTES) {
+                spool.append(ByteBuffer.allocate(Math.min(remaining, MOVE_BUFFER_BYTES)));
+            }
+            insertDots(endOffset, count);
+        });
+    }
+
+    /** Moves the content into the {@code count} spare bytes at its end, from its last byte to the first dot. */
+    private void insertDots(int endOffset, int count) {
+        ByteBuffer content = spool.getBytes();
+        byte[] buffer = new byte[MOVE_BUFFER_BYTES];
+        int writeOffset = content.limit();
+        int readOffset = writeOffset - count;
+        while (writeOffset > readOffset) {
+            int start = buffer.length;
+            for (; start > 1 && writeOffset > readOffset; writeOffset--) {
+                buffer[--start] = content.get(--readOffset);
+                if (readOffset < endOffset && buffer[start] == '.' && followsBareLf(content, readOffset)) {
+                    buffer[--start] = '.';
+                    writeOffset--;
+                }
+            }
+            spool.overwriteBytes(writeOffset, Arrays.copyOfRange(buffer, start, buffer.length));
+        }
+    }
+
+    private static boolean followsBareLf(ByteBuffer content, int offset) {
+        return offset > 0 && content.get(offset - 1) == '\n' && (offset == 1 || content.get(offset - 2) != '\r');
     }
 
     /** Gives the flushed bytes to {@code reader}, unless the file has failed. They are valid until {@link #close}. */

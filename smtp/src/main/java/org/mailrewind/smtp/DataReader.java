@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  *
  * <p>Only CRLF.CRLF ends the content. A server that also accepts a bare LF or CR there lets a sender smuggle a second
  * transaction through a relay that does not. Clients that send bare LF still double a dot after it, so a doubled dot
- * there is unstuffed too, until a single one has shown that this client does not.
+ * there is unstuffed too, unless a single one shows that this client does not.
  */
 final class DataReader implements ContentReader {
     private enum Context {
@@ -19,11 +19,20 @@ final class DataReader implements ContentReader {
         INSIDE_LINE
     }
 
+    /** Before {@code endOffset} of the content, each of the {@code count} dots that follow a bare LF stands for two. */
+    record RemovedDots(long endOffset, long count) {}
+
     private final Consumer<ByteBuffer> sink;
+    private final Consumer<RemovedDots> dotRestorer;
+    private long sizeBytes;
+    private long ambiguousDotCount;
+    private long firstSingleDotOffset;
     private boolean stuffsAfterBareLf = true;
     private Context context = Context.AFTER_CRLF;
 
-    DataReader(Consumer<ByteBuffer> sink) {
+    /** {@code dotRestorer} is called at the end of the content, if dots were removed that belong to it. */
+    DataReader(Consumer<ByteBuffer> sink, Consumer<RemovedDots> dotRestorer) {
+        this.dotRestorer = dotRestorer;
         this.sink = sink;
     }
 
@@ -42,10 +51,20 @@ final class DataReader implements ContentReader {
                 byte second = input.getByte(index + 1);
                 if (context == Context.AFTER_CRLF && second == '\r' && input.getByte(index + 2) == '\n') {
                     input.skipBytes(3);
+                    if (!stuffsAfterBareLf && ambiguousDotCount > 0) {
+                        dotRestorer.accept(new RemovedDots(firstSingleDotOffset, ambiguousDotCount));
+                    }
                     return true;
                 }
+                if (context == Context.AFTER_BARE_LF && stuffsAfterBareLf) {
+                    if (second == '.') {
+                        ambiguousDotCount++;
+                    } else {
+                        stuffsAfterBareLf = false;
+                        firstSingleDotOffset = sizeBytes;
+                    }
+                }
                 // A client that is stuffing never sends ".LF", so that dot is content.
-                stuffsAfterBareLf &= context == Context.AFTER_CRLF || second == '.';
                 if (context == Context.AFTER_CRLF ? second != '\n' : stuffsAfterBareLf) {
                     input.skipBytes(1);
                 }
@@ -71,6 +90,7 @@ final class DataReader implements ContentReader {
 
     private void emitUpTo(ByteBuf input, int end) {
         if (end > input.readerIndex()) {
+            sizeBytes += end - input.readerIndex();
             sink.accept(input.nioBuffer(input.readerIndex(), end - input.readerIndex()));
             input.readerIndex(end);
         }

@@ -141,15 +141,27 @@ final class MailTransaction implements AutoCloseable {
 
     /** After a refusal, content is discarded: the client reads no reply until it has sent everything. */
     void appendContent(ByteBuffer content) {
-        sizeBytes += content.remaining();
+        if (tryGrow(content.remaining())) {
+            digest.update(content.duplicate());
+            spool.append(content);
+        }
+    }
+
+    /** Call it after the last content. The fingerprint still differs from that of the email without those dots. */
+    void restoreDots(DataReader.RemovedDots dots) {
+        if (tryGrow(dots.count())) {
+            digest.update(ByteBuffer.allocate(Long.BYTES).putLong(0, dots.endOffset()));
+            spool.restoreDots(Math.toIntExact(dots.endOffset()), Math.toIntExact(dots.count()));
+        }
+    }
+
+    private boolean tryGrow(long byteCount) {
+        sizeBytes += byteCount;
         if (refusal == null && sizeBytes > server.options().maxEmailBytes()) {
             refusal = Reply.createSizeError(server.options().maxEmailBytes());
             spool.close();
         }
-        if (getRefusal() == null) {
-            digest.update(content.duplicate());
-            spool.append(content);
-        }
+        return getRefusal() == null;
     }
 
     /** Writes the appended content. Until the future completes, only {@link #close} may be called. */

@@ -222,7 +222,9 @@ final class SmtpSession {
         String name = getClientName();
         handler.send(Reply.START_DATA);
         handler.readContent(
-                new DataReader(current::appendContent), current::flushContent, () -> finishTransaction(current, name));
+                new DataReader(current::appendContent, current::restoreDots),
+                current::flushContent,
+                () -> finishTransaction(current, name));
     }
 
     private void handleChunk(String argument) {
