@@ -8,6 +8,7 @@ Found by an independent tester (a model). A survivor sent what it still had queu
 restore's own step. Ending them in the gap's command would have been one unbounded batch. The gap also marks each open undo, whose late forwards
 of earlier mail are then recorded as ended, so that no later undo sends them.
 
-**Cost.** Mail that the lost timeline had not sent goes to INBOX instead, about a second after the shard serves. A gap below feature level 5 marks no undo.
+**Cost.** Mail that the lost timeline had not sent goes to INBOX instead, about a second after the shard serves. After a gap below feature level 5, a commit that had begun is marked when its next stage is
+requested at that level. An undo that had only been replayed is not: release 0.4.0 stored nothing that orders its opening and the gap.
 
 **Test.** `UnsentMailTest.lossyGapEndsOnlyEarlierEntries` and `undoThatWasOpenAtAGapForwardsOnlyLaterMail`

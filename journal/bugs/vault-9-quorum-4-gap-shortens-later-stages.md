@@ -16,7 +16,8 @@ stage that precedes a gap (`StageRanges`), and a mailbox gets the end of the fir
 verification would replay the earlier stage's mailboxes with the longer range.
 
 **Cost.** A commit that a recovery interrupts now exits with 1 if a range was shortened, even if no mail followed the gap.
-A gap that a shard logged below level 5 still ends the ranges of the whole scope.
+A gap that a shard logged below level 5 has ended the ranges of the whole scope. The first stage that is requested at level 5 moves that end
+to the earlier stages (`StageRangesTest.gapBeforeTheUpgradeShortensNoLaterStage`). A rescan's end is not restored: it moves only if the shard had lost the rescan.
 
 **Tests.** `StageRangesTest`, `StagedCommitsTest`, `UndoTaskTest`; `history/restore_cuts_range_of_staged_undo.py` and `recovery_shortens_later_stage.py`.
 

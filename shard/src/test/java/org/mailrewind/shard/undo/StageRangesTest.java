@@ -3,7 +3,6 @@ package org.mailrewind.shard.undo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +14,7 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.UndoRows;
@@ -28,8 +28,7 @@ class StageRangesTest extends UndoFixture {
             .setPercent(100)
             .build();
 
-    @BeforeEach
-    void replayRepair() {
+    private void replayRepair() {
         shard.createMailbox(PILOT, "", 0);
         activateFilter("discard;");
         deliverToBoth("early");
@@ -41,15 +40,29 @@ class StageRangesTest extends UndoFixture {
 
     @Test
     void finishedStageShortensNothing() {
+        replayRepair();
         runStep(UndoStep.UNDO_STEP_COMMIT);
 
         assertThat(commitRestAfterRecovery().getRangeEndMs()).isZero();
         assertThat(listMessages()).containsExactly("INBOX: early", "INBOX: late");
     }
 
+    @Test
+    void gapBeforeTheUpgradeShortensNoLaterStage() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        replayRepair();
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        commitRestAfterRecovery();
+
+        assertThat(listMessages()).containsExactly("INBOX: early", "INBOX: late");
+        assertThat(readState().getRepair().getLostPosition()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyTheUnfinishedStageEndsAtTheRecovery(boolean hasReachedShard) {
+        replayRepair();
         if (hasReachedShard) {
             directive.setStep(UndoStep.UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1);
             call(ControlRequest.newBuilder().setDirectUndo(directive.clone().setPaused(true)));
@@ -67,6 +80,7 @@ class StageRangesTest extends UndoFixture {
 
     @Test
     void commitWithoutAGapKeepsTheCachedReplaysOfThePreview() {
+        replayRepair();
         ReplayCache cache = new ReplayCache(readState().getRepair());
         directive.clearExtent().clearStageStarts().setStep(UndoStep.UNDO_STEP_COMMIT);
 
@@ -86,6 +100,7 @@ class StageRangesTest extends UndoFixture {
         shard.forceRecovery();
         catchUp(false);
         catchUp(true);
+        featureLevel = FeatureLevel.LATEST;
         deliverToBoth("late");
         directive.clearExtent().addStageStartsBuilder().setStartedMs(Long.MAX_VALUE);
         UndoProgress progress = runStep(UndoStep.UNDO_STEP_COMMIT);

@@ -17,7 +17,7 @@ import org.mailrewind.store.ShardReader;
 
 /**
  * Ends a repair's ranges at a lossy gap for the stages that were requested before it, because the lost entries may have
- * finished those. Below feature level 5, the gap ends them for the whole scope.
+ * finished those. Below feature level 5, the gap ends them for the whole scope, until a later stage is requested at that level.
  */
 public final class StageRanges {
     /** The coordinator's time and a shard's differ by less. */
@@ -40,7 +40,10 @@ public final class StageRanges {
     static ResolvedRepair continueCommit(UndoState state, UndoDirective directive, ShardReader reader) {
         return hasRangePerStage(reader)
                         && !CommitStages.getNextExtent(directive, state, true).equals(state.getExtent())
-                ? addStages(addPresentStages(state), CommitExtents.listStarts(directive), reader.listGaps())
+                ? addStages(
+                        addPresentStages(state, reader.listGaps()),
+                        CommitExtents.listStarts(directive),
+                        reader.listGaps())
                 : state.getRepair();
     }
 
@@ -50,7 +53,10 @@ public final class StageRanges {
         if (!hasRangePerStage(reader)) {
             return endRanges(state.getRepair(), gap.startPosition());
         }
-        ResolvedRepair.Builder repair = addPresentStages(state).toBuilder();
+        ResolvedRepair.Builder repair =
+                addPresentStages(
+                        state, reader.listGaps().subList(0, reader.listGaps().size() - 1))
+                        .toBuilder();
         for (StageRange.Builder range : repair.getStageRangesBuilderList()) {
             if (!range.hasEndPosition()
                     && !state.getFinishedExtent()
@@ -106,13 +112,34 @@ public final class StageRanges {
         return reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
     }
 
-    /** A commit that began below feature level 5 has no entries for its stages. Its ranges already end at any gap since. */
-    private static ResolvedRepair addPresentStages(UndoState state) {
+    /** A commit that began below feature level 5 has no entries for its stages, and {@code gaps} have ended its whole scope's ranges. */
+    private static ResolvedRepair addPresentStages(UndoState state, List<HistoryGap> gaps) {
+        List<StageStart> starts = CommitExtents.createStarts(
+                state.getExtent(), state.getCommitStartedMs(), state.getCommitRecoveryEpoch());
+        ResolvedRepair repair = state.getRepair();
+        if (repair.getStageRangesCount() > 0) {
+            return addStages(repair, starts, List.of());
+        }
         return addStages(
-                state.getRepair(),
-                CommitExtents.createStarts(
-                        state.getExtent(), state.getCommitStartedMs(), state.getCommitRecoveryEpoch()),
-                List.of());
+                starts.stream()
+                        .findFirst()
+                        .flatMap(start -> findFirstLoss(start, gaps))
+                        .map(gap -> reopenRanges(repair, gap.startPosition()))
+                        .orElse(repair),
+                starts,
+                gaps);
+    }
+
+    /** Reverses {@link #endRanges} for the ranges to which the repair itself gives no end. */
+    private static ResolvedRepair reopenRanges(ResolvedRepair resolved, long position) {
+        ResolvedRepair.Builder reopened = resolved.toBuilder();
+        if (!resolved.getRepair().hasUntil() && resolved.getUntilPosition() == position) {
+            reopened.clearUntilPosition();
+        }
+        if (!resolved.getRepair().getUntil().hasFilterVersion() && resolved.getClientUntilPosition() == position) {
+            reopened.clearClientUntilPosition();
+        }
+        return reopened.build();
     }
 
     private static ResolvedRepair addStages(ResolvedRepair repair, List<StageStart> starts, List<HistoryGap> gaps) {
