@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
@@ -51,6 +52,7 @@ import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.replica.WorkerPool;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
+import org.mailrewind.store.ShardView;
 import org.mailrewind.store.database.Database;
 import org.mailrewind.store.database.StorageEngine;
 import org.mailrewind.store.database.WriteBuffer;
@@ -186,6 +188,30 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
                                 .matches("\\d+\\.M\\w+U1\\.mailrewind,S=" + Files.size(file) + ":2,"))
                         .map(file -> file.getParent().getParent().getFileName().toString())
                         .containsExactlyInAnyOrder(ADDRESS, ADDRESS + ".discarded");
+            }
+        });
+    }
+
+    @Test
+    void keptChangesHaveTheAccountsAndTheLaterFlagsAndFolders() throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.deliver("flagged")).join();
+            sendRequest(replica, Requests.deliver("unchanged")).join();
+            long position = replica.read(ShardView::getPosition);
+            sendRequest(replica, Requests.addFlags(Requests.select(1, UidSet.of(1)), "\\Flagged"))
+                    .join();
+            sendRequest(replica, Requests.createFolder("Büro")).join();
+
+            stateMachine.keepChangesAfter(position);
+
+            try (Stream<Path> files = Files.list(directory.resolve("kept"))) {
+                assertThat(Files.readAllLines(files.findFirst().orElseThrow()))
+                        .anyMatch(line -> line.startsWith(ADDRESS + "\taccount\t"))
+                        .contains(ADDRESS + "\tfolder\tBüro")
+                        .filteredOn(line -> line.contains("\tmessage\t"))
+                        .singleElement()
+                        .asString()
+                        .matches(".*\tINBOX\tM\\w+\t.*Flagged");
             }
         });
     }

@@ -51,8 +51,9 @@ public record KeptData(Path shardsDirectory) {
                 ? Optional.of("disk damage has destroyed a part of the emails that the files " + LOST_EMAILS_FILE
                         + " in " + getRoot()
                         + " list, on every replica; restore them from a backup, then delete the directory")
-                : Optional.of("it keeps data that a forced recovery or a resume has dropped in " + getRoot()
-                        + "; restore each Maildir there with `mailbox import`, then delete the directory");
+                : Optional.of(
+                        "it keeps data that a forced recovery or a resume has dropped in " + getRoot()
+                                + "; restore each Maildir there with `mailbox import` and review any file of changes, then delete the directory");
     }
 
     /** Writes the mail of a replica that {@code leader} may lack. A repeat for the same state completes the same files. */
@@ -60,10 +61,14 @@ public record KeptData(Path shardsDirectory) {
         keepMailAfter(shard, state, findSharedPosition(state, leader), minFreeBytes);
     }
 
-    /** Writes the mail that {@code state} has received after {@code position}. */
+    /** Writes the mail that {@code state} has received after {@code position}, and its other changes. */
     public void keepMailAfter(int shard, ShardReader state, long position, long minFreeBytes) throws IOException {
         Path directory = getRoot().resolve(ShardAccess.getGroupId(shard) + "-mail-" + state.getTimeMs());
         long count = new MaildirDump(directory, minFreeBytes).writeEmailsAfter(state, position);
+        ChangeDump.writeChangesAfter(
+                state,
+                position,
+                getRoot().resolve(ShardAccess.getGroupId(shard) + "-changes-" + state.getTimeMs() + ".tsv"));
         if (count > 0) {
             LOG.warn("Shard {} keeps {} messages of its discarded history in {}", shard, count, directory);
         }

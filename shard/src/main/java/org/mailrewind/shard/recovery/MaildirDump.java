@@ -66,18 +66,7 @@ final class MaildirDump {
 
     /** Writes the messages that verbs after {@code position} have created, and returns their number. */
     long writeEmailsAfter(ShardReader shard, long position) throws IOException {
-        try {
-            skipIfDamaged("the remaining mailboxes", () -> {
-                for (List<StoredAccount> page = shard.listAccounts(null, ACCOUNT_PAGE_SIZE);
-                        !page.isEmpty();
-                        page = shard.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE)) {
-                    page.forEach(
-                            account -> skipIfDamaged(account.address(), () -> writeMailbox(shard, account, position)));
-                }
-            });
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        }
+        visitAccounts(shard, account -> writeMailbox(shard, account, position));
         if (!undos.isEmpty()) {
             LOG.warn(
                     "The history that is kept in {} has cutovers of the undos {}; repeat those that `undo list` lacks",
@@ -85,6 +74,21 @@ final class MaildirDump {
                     undos.stream().map(Diffs::formatUndoId).toList());
         }
         return messageCount;
+    }
+
+    /** Skips the rest of an account whose rows are damaged. */
+    static void visitAccounts(ShardReader shard, Consumer<StoredAccount> visitor) throws IOException {
+        try {
+            skipIfDamaged("the remaining mailboxes", () -> {
+                for (List<StoredAccount> page = shard.listAccounts(null, ACCOUNT_PAGE_SIZE);
+                        !page.isEmpty();
+                        page = shard.listAccounts(page.getLast().id(), ACCOUNT_PAGE_SIZE)) {
+                    page.forEach(account -> skipIfDamaged(account.address(), () -> visitor.accept(account)));
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     private void writeMailbox(ShardReader shard, StoredAccount account, long position) {
@@ -225,7 +229,9 @@ final class MaildirDump {
     private static String getFileName(String id, StoredEmail email, long uid, FlagSet flags) {
         return Instant.ofEpochMilli(email.internalDateMs()).getEpochSecond() + "." + id + "U" + uid + ".mailrewind,S="
                 + email.sizeBytes() + ":2,"
+                + (Flags.hasAny(flags, Flags.DRAFT) ? "D" : "")
                 + (Flags.hasAny(flags, Flags.FLAGGED) ? "F" : "")
+                + (Flags.hasAny(flags, Flags.ANSWERED) ? "R" : "")
                 + (Flags.hasAny(flags, Flags.SEEN) ? "S" : "");
     }
 
