@@ -68,6 +68,7 @@ public final class BackupService implements AutoCloseable {
                         new ClusterBackup(options.store(), agent.getTopology().getInstallationId()).getGroup(shard),
                         pointer)
                 .findValue());
+        new CommitWitness(options.store(), agent.getTopology().getInstallationId(), raft).reportCommits();
         uploads = new UploadService(options.store(), options.retention(), options.lagFile(), agent, raft);
         timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
     }

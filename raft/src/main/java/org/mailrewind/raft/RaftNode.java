@@ -38,6 +38,9 @@ public interface RaftNode extends AutoCloseable {
      */
     default void setHosts(String groupId, List<NodeAddress> hosts) {}
 
+    /** Makes the group's recovery fence wait for a log that reaches {@code entry}, which the backup shows as committed. Does not block. */
+    default void setWitnessedCommit(String groupId, LogPosition entry) {}
+
     /**
      * Names the installation that this node's data belongs to, or with the empty string none. The recovery fence ignores
      * the replicas of any other. Call it before {@link #startGroup}. Does not block.

@@ -170,7 +170,14 @@ public final class Elector {
     /** See {@link RaftGroup#isIncomplete}. */
     public boolean isIncomplete() {
         ReplicaReport own = createOwnReport();
-        return own.incomplete() || fence.isProvenRestored(context.address(), own);
+        return own.incomplete()
+                || fence.isProvenRestored(context.address(), own)
+                || (fence.listAwaitedVoters(own).isEmpty()
+                        && findWitnessObstacle(own).isPresent());
+    }
+
+    private Optional<String> findWitnessObstacle(ReplicaReport own) {
+        return context.witnessedCommits().findObstacle(node.getGroupId(), fence, own);
     }
 
     /** Returns why the fence stays, or no pre-vote counts, although no voter is missing, in words for an operator. */
@@ -199,7 +206,7 @@ public final class Elector {
         if (!emptied.isEmpty() && current.floors() == null) {
             return Optional.of(describeEmptiedVoters(emptied));
         }
-        return Optional.empty();
+        return findWitnessObstacle(own);
     }
 
     private static String describeEmptiedVoters(List<NodeAddress> voters) {
@@ -240,6 +247,9 @@ public final class Elector {
                             ? "it is in no intact majority: the voters are " + fence.findNewestVoters(own)
                                     + ", and the intact ones that answer are " + fence.listIntactVoters(own)
                             : "it is empty, has lost data or was restored from a copy");
+        }
+        if (findWitnessObstacle(own).isPresent()) {
+            return findWitnessObstacle(own);
         }
         replaceFence(fence.acceptMajority(own));
         if (!termsSkipped && getRemoteLeader() == null) {
@@ -291,7 +301,7 @@ public final class Elector {
                 membership.listAllVoters(),
                 storage.incomplete(),
                 storage.discardedEntry(),
-                storage.committedEntry(),
+                storage.committedEntry().max(context.witnessedCommits().getEntry(node.getGroupId(), lastEntry)),
                 storage.startedEmpty(),
                 List.copyOf(hosts),
                 fence.lifted() && !mayHaveSoleVoter,

@@ -35,6 +35,7 @@ import org.mailrewind.raft.disk.DiskOperation;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
 import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.fence.WitnessedCommits;
 import org.mailrewind.raft.integrity.RecoveryAction;
 import org.mailrewind.raft.jraft.LibrarySetup;
 import org.mailrewind.raft.membership.Membership;
@@ -139,6 +140,7 @@ public final class JRaftNode implements RaftNode {
                 new AtomicReference<>(""),
                 new AtomicBoolean(),
                 new AtomicBoolean(),
+                new WitnessedCommits(),
                 registry);
         JRaftNode node = new JRaftNode(context, raftDirectory, log);
         NodeManager.getInstance()
@@ -256,6 +258,11 @@ public final class JRaftNode implements RaftNode {
     @Override
     public void setHosts(String groupId, List<NodeAddress> hosts) {
         context.hostsByGroup().put(groupId, List.copyOf(hosts));
+    }
+
+    @Override
+    public void setWitnessedCommit(String groupId, LogPosition entry) {
+        context.witnessedCommits().putEntry(groupId, entry);
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.mailrewind.raft.concurrent.Ticks;
 import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
+import org.mailrewind.raft.fence.WitnessedCommits;
 import org.mailrewind.raft.wal.LogWriter;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.NodeAddress;
@@ -34,6 +35,7 @@ public record NodeContext(
         AtomicReference<String> installationId,
         AtomicBoolean defersCheckpoints,
         AtomicBoolean hasBackup,
+        WitnessedCommits witnessedCommits,
         MeterRegistry registry) {
 
     public int getElectionTicks() {

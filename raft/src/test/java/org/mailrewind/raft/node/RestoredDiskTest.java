@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.StoredIndexes;
 import org.mailrewind.raft.jraft.LibraryProtocol;
@@ -127,6 +130,33 @@ class RestoredDiskTest {
         first.start();
         cluster.append("new");
         assertThat(cluster.waitForLeader().state.copyValues()).endsWith("acknowledged", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void restoreThatOnlyTheBackupShowsWaitsForAForcedRecovery(int voterCount) throws IOException {
+        startCluster(voterCount);
+        List<Path> copies = new ArrayList<>();
+        for (Node node : cluster.nodes) {
+            copies.add(node.copyDisk());
+        }
+        cluster.append("acknowledged");
+        GroupStatus status = cluster.waitForLeader().group.getStatus();
+        cluster.nodes.forEach(Node::kill);
+        for (Node node : cluster.nodes) {
+            node.keepsRuntimeRecord = false;
+            node.witnessedCommit = new LogPosition(status.term(), status.committedIndex());
+            restoreNode(node, copies.removeFirst(), Evidence.STORED_INDEXES);
+            node.start();
+        }
+
+        waitUntil("the failure", () -> first.group.findFailure().orElse("").contains("the backup has"));
+        assertThat(first.group.resumeFromMajority()).isPresent();
+        assertThat(first.group.isIncomplete()).isTrue();
+        assertNoLeader(cluster.nodes);
+
+        first.group.forceRecover().join();
+        assertThat(cluster.waitForLeader()).isEqualTo(first);
     }
 
     @Test

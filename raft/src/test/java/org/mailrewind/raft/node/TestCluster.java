@@ -22,6 +22,7 @@ import org.mailrewind.raft.RaftException;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.checkpoint.GroupDirectory;
+import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
@@ -167,6 +168,7 @@ final class TestCluster implements AutoCloseable {
         /** Unless set, each start is like the first after a boot of the machine. */
         boolean keepsRuntimeRecord;
 
+        LogPosition witnessedCommit = LogPosition.EMPTY;
         String installationId = "installation";
         int logBytes = LOG_BYTES;
         Duration electionTimeout = Duration.ofMillis(500);
@@ -227,6 +229,7 @@ final class TestCluster implements AutoCloseable {
                     () -> freeBytes - usedBytes.getAsLong(),
                     new RuntimeRecord(runtimeDirectory, address));
             raft.setInstallationId(installationId);
+            raft.setWitnessedCommit(GROUP, witnessedCommit);
             raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
         }
