@@ -42,6 +42,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             session.uid("STORE", "1", "+FLAGS", r"(\Flagged)")
         cache = select_inbox(cluster)
         cluster.kill_nodes(1, 2)
+        cluster.restart_frontend()
         if not arguments.control:
             cluster.restore_data_directory(2, cluster.directory / "backup")
         cluster.start_node(2)

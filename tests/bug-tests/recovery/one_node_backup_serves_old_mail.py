@@ -5,16 +5,18 @@ Trigger:  the only node is backed up. The cluster grows to three nodes and recei
           its configuration. online: its machine reboots, and the others keep running. same-boot: the others are down.
           cold-start: its machine reboots, and the others are down. With --control, nothing is restored.
           marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
-          command. This is the documented limit: it equals a power failure, so the old data must serve.
+          command, and the front-end restarts too. This is the documented limit: it equals a power failure, so the old data must
+          serve. front-end: the same, but the front-end keeps running.
 Expected: storage1 leads no shard until it has caught up.
 Got:      it leads its own history.
 """
 
 import argparse
 import sys
+import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main, wait_until
+from cluster_harness import FRONTEND_POLLING_SECONDS, RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main, wait_until
 
 ADDRESS = "user@example.org"
 
@@ -34,7 +36,11 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.add_node(3)
         wait_until(lambda: cluster.is_healthy() and not cluster.get_status()["warnings"], 120, "three replicas per group")
         cluster.deliver_email(ADDRESS, "after-growth")
+        if arguments.scenario == "front-end":
+            time.sleep(FRONTEND_POLLING_SECONDS)
         cluster.kill_nodes(*([1] if arguments.scenario == "online" else [1, 2, 3]))
+        if arguments.scenario != "front-end":
+            cluster.restart_frontend()
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(1)
         if not arguments.control:
@@ -63,4 +69,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "online", "cold-start", "marked", "block-level"), default="same-boot"))
+        "--scenario", choices=("same-boot", "online", "cold-start", "marked", "block-level", "front-end"), default="same-boot"))

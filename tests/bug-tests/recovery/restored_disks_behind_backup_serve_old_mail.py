@@ -21,6 +21,7 @@ def run_scenario(arguments):
     with Cluster(arguments.base_port, initial_node_count=len(numbers)) as cluster:
         def reboot_nodes(restores_disks):
             cluster.kill_nodes(*numbers)
+            cluster.restart_frontend()
             for number in numbers:
                 cluster.simulate_reboot(number)
                 if restores_disks:
@@ -40,13 +41,13 @@ def run_scenario(arguments):
         cluster.deliver_email(ADDRESS, "second")
         cluster.run_command("backup", "create")
         reboot_nodes(not arguments.control)
-        wait_until(lambda: "the backup has" in cluster.describe_status() or cluster.try_read_inbox(ADDRESS), 120, "service or its refusal")
+        wait_until(lambda: "has seen acknowledged writes" in cluster.describe_status() or cluster.try_read_inbox(ADDRESS), 120, "service or its refusal")
         if inbox := cluster.try_read_inbox(ADDRESS):
             return None if "second" in inbox.values() else f"the shard serves without an acknowledged email: {inbox}"
         log_progress(cluster.describe_status())
         if cluster.resume_cluster():
             return "`cluster resume` accepts the restored disks"
-        cluster.force_recovery(1)
+        log_progress(cluster.run_command("cluster", "force-recover", "--accept-data-loss"))
         cluster.wait_until_healthy()
         reboot_nodes(False)
         inbox = cluster.read_inbox(ADDRESS)

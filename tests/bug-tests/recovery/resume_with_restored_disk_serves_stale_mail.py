@@ -5,7 +5,8 @@ Trigger:  storage2 is backed up. storage3 is killed, and the other two acknowled
           restored, and starts with storage3. The operator runs `cluster resume`. With --control, nothing is restored.
           rebooted: its machine also reboots. witnessed: the same, but storage3 has seen an email that the copy lacks.
           marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
-          command. This is the documented limit: it equals a power failure, so the old data must serve.
+          command, and the front-end restarts too. This is the documented limit: it equals a power failure, so the old data must
+          serve. front-end: the same, but the front-end keeps running.
 Expected: the command refuses, or the email is served.
 Got:      the email is missing. Only storage1, which is down, has it.
 """
@@ -14,7 +15,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, run_main
+from cluster_harness import FRONTEND_POLLING_SECONDS, RESTORE_METHODS_BY_SCENARIO, Cluster, run_main
 
 ADDRESS = "user@example.org"
 
@@ -32,7 +33,11 @@ def run_scenario(arguments):
             time.sleep(4)
         cluster.kill_nodes(3)
         cluster.deliver_email(ADDRESS, "without-storage3")
+        if arguments.scenario == "front-end":
+            time.sleep(FRONTEND_POLLING_SECONDS)
         cluster.kill_nodes(1, 2)
+        if arguments.scenario != "front-end":
+            cluster.restart_frontend()
         if arguments.scenario != "same-boot":
             cluster.simulate_reboot(2)
         if not arguments.control:
@@ -51,4 +56,4 @@ def run_scenario(arguments):
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level"), default="same-boot"))
+        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level", "front-end"), default="same-boot"))

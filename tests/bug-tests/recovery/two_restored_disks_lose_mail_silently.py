@@ -5,7 +5,8 @@ Trigger:  storage1 and storage2 are backed up. storage3 is killed, and the other
           and restored. All three start. With --control, only storage2 is restored.
           rebooted: their machines also reboot. witnessed: the same, but storage3 has seen an email that the copies lack.
           marked: a reboot and a block-level restore, followed by `disk mark-restored`. block-level: the same without that
-          command. This is the documented limit: it equals a power failure, so the old data must serve.
+          command, and the front-end restarts too. This is the documented limit: it equals a power failure, so the old data must
+          serve. front-end: the same, but the front-end keeps running.
 Expected: the emails stay, or the shard waits for an operator.
 Got:      the shard serves the old mailbox.
 """
@@ -14,7 +15,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main
+from cluster_harness import FRONTEND_POLLING_SECONDS, RESTORE_METHODS_BY_SCENARIO, Cluster, poll_until, run_main
 
 ADDRESS = "user@example.org"
 
@@ -33,7 +34,11 @@ def run_scenario(arguments):
             time.sleep(4)
         cluster.kill_nodes(3)
         acknowledged = cluster.deliver_emails(ADDRESS, "without-storage3", 5)
+        if arguments.scenario == "front-end":
+            time.sleep(FRONTEND_POLLING_SECONDS)
         cluster.kill_nodes(1, 2)
+        if arguments.scenario != "front-end":
+            cluster.restart_frontend()
         for number in numbers:
             if arguments.scenario != "same-boot":
                 cluster.simulate_reboot(number)
@@ -50,4 +55,4 @@ def run_scenario(arguments):
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22600, lambda parser: parser.add_argument(
-        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level"), default="same-boot"))
+        "--scenario", choices=("same-boot", "rebooted", "witnessed", "marked", "block-level", "front-end"), default="same-boot"))

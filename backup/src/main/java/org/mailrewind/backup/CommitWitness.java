@@ -44,7 +44,7 @@ record CommitWitness(EncryptedStore store, String installationId, RaftNode raft)
         List<Run> runs =
                 new GroupBackup(store, installationId, groupId).readCatalog().listValidRuns();
         if (!runs.isEmpty()) {
-            raft.setWitnessedCommit(
+            raft.addWitnessedCommit(
                     groupId,
                     new LogPosition(runs.getLast().getTerm(), runs.getLast().getLastIndex()));
         }

@@ -9,12 +9,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.mailrewind.client.proto.CommittedEntries;
 import org.mailrewind.client.proto.GetShardMap;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.rpc.RpcClient;
 
-/** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. Each poll also exchanges the bounds of both nodes' {@link RenewalWitness}. */
+/** Keeps a shard map current by asking random storage nodes, so it does not depend on the coordinator. Each poll also exchanges the bounds of both nodes' {@link RenewalWitness}, and {@link CommittedEntries}. */
 public final class ShardMapPoller implements AutoCloseable {
     static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
@@ -29,6 +30,7 @@ public final class ShardMapPoller implements AutoCloseable {
             Thread.ofPlatform().name("shard-map-poller").daemon().factory());
     private volatile List<NodeAddress> nodes;
     private volatile long epoch;
+    private volatile CommittedEntries committedEntries = CommittedEntries.getDefaultInstance();
     private final AtomicBoolean hasAnswer = new AtomicBoolean();
 
     /** Starts polling {@code seeds} and every node of the latest map. {@code client} gets each newer map. */
@@ -59,13 +61,24 @@ public final class ShardMapPoller implements AutoCloseable {
     private void pollNode(NodeAddress node) {
         GetShardMap request = GetShardMap.newBuilder()
                 .setKnownEpoch(epoch)
+                .setCommittedEntries(committedEntries)
                 .setWitnessedRenewals(client.getRenewalWitness().getBounds())
                 .build();
         rpc.call(node, ShardMethods.GET_SHARD_MAP, request, POLL_TIMEOUT).thenAccept(map -> {
             hasAnswer.set(true);
             adoptMap(map);
+            recordCommittedEntries(map.getCommittedEntries());
             client.getRenewalWitness().mergeBounds(map.getWitnessedRenewals());
         });
+    }
+
+    /** The latest report counts even if it is lower, because a group that has a leader no longer needs the evidence. */
+    private synchronized void recordCommittedEntries(CommittedEntries reported) {
+        if (reported.getEntriesByGroupIdCount() > 0) {
+            committedEntries = reported.getInstallationId().equals(committedEntries.getInstallationId())
+                    ? committedEntries.toBuilder().mergeFrom(reported).build()
+                    : reported;
+        }
     }
 
     private synchronized void adoptMap(ShardMap map) {

@@ -3,6 +3,7 @@ package org.mailrewind.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -38,8 +39,13 @@ public interface RaftNode extends AutoCloseable {
      */
     default void setHosts(String groupId, List<NodeAddress> hosts) {}
 
-    /** Makes the group's recovery fence wait for a log that reaches {@code entry}, which the backup shows as committed. Does not block. */
-    default void setWitnessedCommit(String groupId, LogPosition entry) {}
+    /** Keeps the group from electing a log that lacks {@code entry}, which the backup or a front-end knows as committed. Does not block. */
+    default void addWitnessedCommit(String groupId, LogPosition entry) {}
+
+    /** Returns the last applied command of each group that this node leads. Does not block. */
+    default Map<String, LogPosition> listLedCommits() {
+        return Map.of();
+    }
 
     /**
      * Names the installation that this node's data belongs to, or with the empty string none. The recovery fence ignores

@@ -90,6 +90,7 @@ public final class StorageAgent implements AutoCloseable {
     private final SpareCoreMeter spareCoreMeter = new SpareCoreMeter(SpareCoreMeter::readCounters);
     private final ReadProbe readProbe;
     private final RaftNode raft;
+    private final CommitExchange commitExchange;
     private final DelayMeter delayMeter;
     private final LinkMonitor linkMonitor;
     private final RpcClient idempotentRpc;
@@ -131,6 +132,7 @@ public final class StorageAgent implements AutoCloseable {
         this.rpc = rpc;
         this.clock = clock;
         this.raft = raft;
+        commitExchange = new CommitExchange(raft);
         this.slowNodes = slowNodes;
         delayMeter = new DelayMeter(delayThread, rpc, DelayMeter::getCollectionTime);
         linkMonitor = new LinkMonitor(shardClient);
@@ -320,6 +322,8 @@ public final class StorageAgent implements AutoCloseable {
     private void registerMethods(RpcServer server, RenewalWitness witness) {
         server.register(ShardMethods.GET_SHARD_MAP, request -> {
             ShardMap map = shardMap;
+            commitExchange.acceptEntries(
+                    request.getCommittedEntries(), getTopology().getInstallationId());
             // A front-end keeps the highest epoch, even if another installation has counted it.
             boolean trusted = installationCheck.getVerdict() != InstallationCheck.Verdict.UNCHECKED && !isForeign();
             // A witness that knows its installation rejects foreign bounds itself.
@@ -331,6 +335,8 @@ public final class StorageAgent implements AutoCloseable {
             }
             ShardMap response = (map.getEpoch() > request.getKnownEpoch() ? map.toBuilder() : ShardMap.newBuilder())
                     .setWitnessedRenewals(witness.getBounds())
+                    .setCommittedEntries(
+                            commitExchange.listLedEntries(getTopology().getInstallationId()))
                     .build();
             return witness.getLastWrite().thenApply(_ -> response);
         });
@@ -400,7 +406,7 @@ public final class StorageAgent implements AutoCloseable {
         }
         boolean awaitsMajority =
                 clock.isDisputed() && clockThread.getMonotonicMs() - startedMs < CLOCK_DISPUTE_TIMEOUT_MS;
-        if (clocksSampled && !awaitsMajority) {
+        if (clocksSampled && !awaitsMajority && commitExchange.isReady()) {
             // Read first, so that the topology includes the answers of the other seeds.
             List<NodeAddress> silentSeeds = discovery.listSilentSeeds();
             Topology topology = getTopology();

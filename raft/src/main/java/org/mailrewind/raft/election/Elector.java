@@ -348,6 +348,9 @@ public final class Elector {
 
     private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
         detector.onHeartbeat(remoteLeader);
+        if (fence.lifted()) {
+            context.witnessedCommits().clearEntries(node.getGroupId());
+        }
         lastActivityTick = tick;
         failedCampaignCount = 0;
         termsSkipped = false;
@@ -523,6 +526,8 @@ public final class Elector {
         long term = getHighestTerm();
         if (membership.listAllVoters().contains(context.address())
                 && membership.hasQuorum(this::hasGranted)
+                && (membership.listAllVoters().size() == 1
+                        || context.witnessedCommits().allowsCandidate(node.getGroupId(), node.getLastEntry()))
                 && mayCampaign(term + 1)) {
             // The backoff grows so that an election can finish even when syncing a vote is slow.
             int backoffTicks = context.getElectionTicks() / 2 * Math.min(++failedCampaignCount, MAX_BACKOFF_FACTOR);
@@ -593,6 +598,7 @@ public final class Elector {
                         && getRemoteLeader() == null
                         && tick >= earliestGrantTick
                         && candidateEntry.isAtLeast(own.lastEntry())
+                        && context.witnessedCommits().allowsCandidate(node.getGroupId(), candidateEntry)
                         && fence.allowsVote(Long.MAX_VALUE, candidateEntry))
                 .build();
     }

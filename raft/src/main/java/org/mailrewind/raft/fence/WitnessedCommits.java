@@ -10,16 +10,32 @@ import java.util.stream.Stream;
  * Thread-safe.
  */
 public final class WitnessedCommits {
-    private final Map<String, LogPosition> entriesByGroup = new ConcurrentHashMap<>();
+    /** The inner key is the entry's epoch. */
+    private final Map<String, Map<Long, LogPosition>> entriesByGroup = new ConcurrentHashMap<>();
 
-    public void putEntry(String groupId, LogPosition entry) {
-        entriesByGroup.put(groupId, entry);
+    public void addEntry(String groupId, LogPosition entry) {
+        entriesByGroup
+                .computeIfAbsent(groupId, _ -> new ConcurrentHashMap<>())
+                .merge(Epochs.getEpoch(entry.term()), entry, LogPosition::max);
+    }
+
+    /** Call it while the group has a leader. If that lacks an entry, a restore has gone unnoticed, and waiting no longer helps. */
+    public void clearEntries(String groupId) {
+        entriesByGroup.remove(groupId);
     }
 
     /** Returns {@link LogPosition#EMPTY} unless the entry is of the history of {@code lastEntry}, which a forced recovery ends. */
     public LogPosition getEntry(String groupId, LogPosition lastEntry) {
-        LogPosition entry = entriesByGroup.getOrDefault(groupId, LogPosition.EMPTY);
-        return lastEntry.index() > 0 && Epochs.isSameEpoch(entry.term(), lastEntry.term()) ? entry : LogPosition.EMPTY;
+        return lastEntry.index() == 0
+                ? LogPosition.EMPTY
+                : entriesByGroup
+                        .getOrDefault(groupId, Map.of())
+                        .getOrDefault(Epochs.getEpoch(lastEntry.term()), LogPosition.EMPTY);
+    }
+
+    /** A log that lacks a committed entry can win an election only after a voter has forgotten that entry. */
+    public boolean allowsCandidate(String groupId, LogPosition lastEntry) {
+        return lastEntry.isAtLeast(getEntry(groupId, lastEntry));
     }
 
     /** Describes for an operator why {@code fence} stays, if no replica that has reported to it has the group's entry. */
@@ -30,8 +46,8 @@ public final class WitnessedCommits {
                                 .anyMatch(report -> report.lastEntry().isAtLeast(entry))
                 ? Optional.empty()
                 : Optional.of(
-                        "the backup has acknowledged writes that no running replica has, so disks were restored from"
-                                + " copies or have lost data; start a node with its original disk, or see `backup restore` and"
-                                + " `cluster force-recover`");
+                        "the backup or a front-end has seen acknowledged writes that no running replica has, so disks"
+                                + " were restored from copies or have lost data; start a node with its original disk, or see"
+                                + " `backup restore` and `cluster force-recover`");
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -261,8 +262,22 @@ public final class JRaftNode implements RaftNode {
     }
 
     @Override
-    public void setWitnessedCommit(String groupId, LogPosition entry) {
-        context.witnessedCommits().putEntry(groupId, entry);
+    public void addWitnessedCommit(String groupId, LogPosition entry) {
+        context.witnessedCommits().addEntry(groupId, entry);
+    }
+
+    @Override
+    public Map<String, LogPosition> listLedCommits() {
+        Map<String, LogPosition> entriesByGroup = new HashMap<>();
+        replicas.forEach((groupId, replica) -> {
+            Incarnation<?, ?> running = replica.getRunning();
+            if (running != null && running.getServingLeadership() != null) {
+                entriesByGroup.put(
+                        groupId,
+                        replica.getStorage().directory().getCommitHistory().getLastEntry());
+            }
+        });
+        return entriesByGroup;
     }
 
     @Override

@@ -150,13 +150,34 @@ class RestoredDiskTest {
             node.start();
         }
 
-        waitUntil("the failure", () -> first.group.findFailure().orElse("").contains("the backup has"));
+        waitUntil("the failure", () -> first.group.findFailure().orElse("").contains("has seen acknowledged writes"));
         assertThat(first.group.resumeFromMajority()).isPresent();
         assertThat(first.group.isIncomplete()).isTrue();
         assertNoLeader(cluster.nodes);
 
         first.group.forceRecover().join();
         assertThat(cluster.waitForLeader()).isEqualTo(first);
+    }
+
+    /** The two running replicas stand for a lagging one and one that has resumed from a memory snapshot. */
+    @Test
+    void unfencedReplicasElectNoLogThatLacksAWitnessedEntry() throws IOException {
+        startCluster(3);
+        Node leader = cluster.waitForLeader();
+        LogPosition entry = leader.raft.listLedCommits().get(TestCluster.GROUP);
+        List<Node> others = cluster.listOthers(leader);
+        cluster.nodes.forEach(node -> cluster.network.isolate(node.address));
+        leader.kill();
+        waitUntil(
+                "the leader's loss",
+                () -> others.stream().allMatch(node -> node.group.getLeader().isEmpty()));
+
+        others.getFirst()
+                .raft
+                .addWitnessedCommit(TestCluster.GROUP, new LogPosition(entry.term(), entry.index() + 1000));
+        cluster.network.heal();
+
+        assertNoLeader(others);
     }
 
     @Test

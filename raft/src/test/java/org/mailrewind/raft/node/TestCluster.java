@@ -229,7 +229,7 @@ final class TestCluster implements AutoCloseable {
                     () -> freeBytes - usedBytes.getAsLong(),
                     new RuntimeRecord(runtimeDirectory, address));
             raft.setInstallationId(installationId);
-            raft.setWitnessedCommit(GROUP, witnessedCommit);
+            raft.addWitnessedCommit(GROUP, witnessedCommit);
             raft.setHosts(GROUP, listAddresses(hosts));
             group = raft.startGroup(GROUP, initialVoters.contains(address) ? initialVoters : List.of(), state);
         }

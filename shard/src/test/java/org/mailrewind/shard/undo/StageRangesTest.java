@@ -11,6 +11,7 @@ import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.StageStart;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
@@ -51,7 +52,10 @@ class StageRangesTest extends UndoFixture {
     void gapBeforeTheUpgradeShortensNoLaterStage() {
         featureLevel = FeatureLevel.RELEASE_0_4;
         replayRepair();
+        StageStart start = directive.getStageStarts(0);
+        directive.clearStageStarts();
         runStep(UndoStep.UNDO_STEP_COMMIT);
+        directive.addStageStarts(start);
 
         commitRestAfterRecovery();
 
