@@ -11,7 +11,6 @@ import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
-import org.mailrewind.client.proto.StageStart;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
@@ -52,14 +51,14 @@ class StageRangesTest extends UndoFixture {
     void gapBeforeTheUpgradeShortensNoLaterStage() {
         featureLevel = FeatureLevel.RELEASE_0_4;
         replayRepair();
-        StageStart start = directive.getStageStarts(0);
-        directive.clearStageStarts();
-        runStep(UndoStep.UNDO_STEP_COMMIT);
-        directive.addStageStarts(start);
+        directive.setStep(UndoStep.UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1);
+        call(ControlRequest.newBuilder()
+                .setDirectUndo(directive.clone().clearStageStarts().setPaused(true)));
 
         commitRestAfterRecovery();
 
         assertThat(listMessages()).containsExactly("INBOX: early", "INBOX: late");
+        assertThat(countPilotMessages()).as("the early email and the notice").isEqualTo(2);
         assertThat(readState().getRepair().getLostPosition()).isPositive();
     }
 
