@@ -44,6 +44,8 @@ final class SteppedReplicas implements AutoCloseable {
     /** The proposals that the leader has made and that are not in the log yet. */
     final Queue<Runnable> proposals = new ConcurrentLinkedQueue<>();
 
+    FeatureLevel featureLevel = FeatureLevel.LATEST;
+
     private final StorageEngine storage = new StorageEngine(32 << 20, 1);
     private final SpamScanner scanner = new SpamScanner(ScannerOptions.NONE);
     private final List<ByteString> log = new ArrayList<>();
@@ -70,7 +72,7 @@ final class SteppedReplicas implements AutoCloseable {
     /** Logs and applies a command, and throws what rolled it back. */
     Object applyCommand(Command.Builder command) {
         log.add(Entry.newBuilder()
-                .setFeatureLevel(FeatureLevel.LATEST.getNumber())
+                .setFeatureLevel(featureLevel.getNumber())
                 .setTimeMs(START_TIME_MS + elapsedMs)
                 .addCommands(command)
                 .build()
@@ -171,7 +173,7 @@ final class SteppedReplicas implements AutoCloseable {
         /** Applies an entry that the log lacks, as a replica does that a lossy recovery has left out. */
         void applyLostCommand(Command.Builder command) {
             Entry entry = Entry.newBuilder()
-                    .setFeatureLevel(FeatureLevel.LATEST.getNumber())
+                    .setFeatureLevel(featureLevel.getNumber())
                     .addCommands(command)
                     .build();
             long index = machine.getAppliedIndex();

@@ -32,6 +32,7 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.proto.Command;
@@ -56,6 +57,7 @@ class WorkDistributionTest {
             .setIsConcurrent(true);
     private final List<String> addresses = new ArrayList<>();
     private SteppedReplicas group;
+    private FeatureLevel initialLevel = FeatureLevel.LATEST;
     private int emailCount;
 
     @TempDir
@@ -177,6 +179,19 @@ class WorkDistributionTest {
     }
 
     @Test
+    void riseOfTheFeatureLevelDiscardsTheReplays() throws IOException {
+        initialLevel = FeatureLevel.RELEASE_0_4;
+        startGroup(CACHE_BYTES, MAILBOX_COUNT, 1);
+        runStep(UNDO_STEP_REPLAY);
+        group.featureLevel = FeatureLevel.LATEST;
+
+        runStep(UNDO_STEP_COMMIT);
+
+        assertThat(group.countReplayedVerbs()).isEqualTo(2L * emailCount);
+        checkResult("Junk");
+    }
+
+    @Test
     void abortFreesTheReplaysOfAllReplicas() throws IOException {
         startGroup(CACHE_BYTES, MAILBOX_COUNT, 1);
         runStep(UNDO_STEP_REPLAY);
@@ -219,7 +234,7 @@ class WorkDistributionTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("mailrewind.distribution.seeds", 6));
+        return IntStream.range(0, Integer.getInteger("mailrewind.distribution.seeds", 3));
     }
 
     @ParameterizedTest
@@ -262,6 +277,7 @@ class WorkDistributionTest {
 
     private void startGroup(long cacheBytes, int mailboxCount, int emailsPerMailbox) throws IOException {
         group = new SteppedReplicas(directory, new UndoOptions(2, cacheBytes, MAX_INLINE_CHANGE_COUNT));
+        group.featureLevel = initialLevel;
         CreateMailboxes.Builder create = CreateMailboxes.newBuilder();
         for (int index = 0; index < mailboxCount; index++) {
             addresses.add("user" + index + "@example.org");

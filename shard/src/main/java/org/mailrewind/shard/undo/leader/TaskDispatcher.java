@@ -365,10 +365,16 @@ final class TaskDispatcher {
 
     /** Every event starts tasks, but a starved node has few events. Nothing becomes due under a test's constant clock. */
     private void setTimer() {
-        if (!isTimerSet && !followers.isEmpty() && !table.isIdle() && getNanos() != startNanos) {
+        if (!isTimerSet && !followers.isEmpty() && getNanos() != startNanos && hasMovableWork()) {
             isTimerSet = true;
             step.events().schedule(TIMER_INTERVAL_MS, () -> isTimerSet = false);
         }
+    }
+
+    private boolean hasMovableWork() {
+        return queuedWork > 0
+                || followers.stream().anyMatch(follower -> table.countQueued(follower.queue) > 0)
+                || openTasks.stream().anyMatch(task -> task.isRepeatable);
     }
 
     private static boolean isLocal(Replica replica) {

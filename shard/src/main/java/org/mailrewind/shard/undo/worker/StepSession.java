@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.state.ShardPlan;
@@ -17,10 +18,11 @@ public final class StepSession {
      *
      * @param directory changes whenever the replica's rows are replaced
      * @param gapEndPosition changes with each forced recovery
+     * @param level decides the rules of later verbs, which a {@link ShardPlan} of an earlier level would misjudge
      */
-    record HistoryId(Path directory, long gapEndPosition) {
+    record HistoryId(Path directory, long gapEndPosition, FeatureLevel level) {
         static HistoryId read(ShardView view) {
-            return new HistoryId(view.getDirectory(), view.getLastGapEndPosition());
+            return new HistoryId(view.getDirectory(), view.getLastGapEndPosition(), view.getFeatureLevel());
         }
     }
 
