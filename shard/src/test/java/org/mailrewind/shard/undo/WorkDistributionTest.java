@@ -95,6 +95,24 @@ class WorkDistributionTest {
         checkResult("Junk");
     }
 
+    @Test
+    void followerThatWasUnreachableBuildsFromItsReplaysAgain() throws IOException {
+        startGroup(CACHE_BYTES, MAILBOX_COUNT, 1);
+        runStep(UNDO_STEP_REPLAY);
+        Replica earlierLeader = group.getLeader();
+        long keptCount = earlierLeader.countReplayedVerbs();
+        group.changeLeader();
+
+        runStep(UNDO_STEP_COMMIT, round -> {
+            earlierLeader.isUnreachable = round < 4;
+            group.advanceTime(round == 4 ? 1_000 : 0);
+        });
+
+        double repeatedCount = (double) (earlierLeader.countReplayedVerbs() - keptCount);
+        assertThat(earlierLeader.resources.followerMailboxes().count()).isGreaterThan(repeatedCount);
+        checkResult("Junk");
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, CACHE_BYTES})
     void everyStepEndsUnderShortLeaderships(long cacheBytes) throws IOException {

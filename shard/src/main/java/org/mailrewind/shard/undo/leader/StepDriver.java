@@ -58,9 +58,6 @@ final class StepDriver {
         totalCount = step.state().getFinishedMailboxCount()
                 + listing.dormantCount()
                 + listing.ids().size();
-        if (!table.isIdle()) {
-            dispatcher.locateReplays();
-        }
     }
 
     /** Adopts a directive: pauses, resumes, skips mailboxes and retries the failed ones. */

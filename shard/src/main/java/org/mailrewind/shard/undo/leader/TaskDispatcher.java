@@ -66,13 +66,15 @@ final class TaskDispatcher {
     /** Replaying again does not shorten a queue that ends sooner. */
     private static final long MIN_STOLEN_QUEUE_MS = 300;
 
-    private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(3);
+    /** A failure takes a follower's queue from it. An idle leader does not wait that long, because it repeats late tasks. */
+    private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(10);
+
     private static final long TIMER_INTERVAL_MS = 25;
     private static final long DECLINE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    private static final long FAILURE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FAILURE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A follower applies its log in batches, so it declines a commit's first tasks. After more, it loses its queue. */
-    private static final int MAX_DECLINE_COUNT = 40;
+    /** A follower applies its log in batches, so it declines a commit's first tasks. After about 10 s, it loses its queue. */
+    private static final int MAX_DECLINE_COUNT = 200;
 
     private static final class Replica {
         /** The queue of the mailboxes whose replays this replica keeps. */
@@ -86,7 +88,11 @@ final class TaskDispatcher {
 
         int declineCount;
         long nextOfferNanos;
+
+        /** A follower gets no task until it has listed its replays, at the start and after a failure. */
         boolean hasListedCache;
+
+        boolean isListingCache;
 
         Replica(WorkQueue queue, long nowNanos) {
             this.queue = queue;
@@ -146,21 +152,6 @@ final class TaskDispatcher {
                 .toList();
     }
 
-    /** Asks each follower which replays it keeps, and moves those mailboxes to its queue. */
-    void locateReplays() {
-        for (Replica follower : followers) {
-            step.events()
-                    .await(
-                            callFollower(follower, FollowerTask.newBuilder().setListsCache(true))
-                                    .exceptionally(_ -> FollowerResult.getDefaultInstance()),
-                            result -> {
-                                follower.hasListedCache = true;
-                                result.getCachedMailboxesList()
-                                        .forEach(id -> table.moveIfQueued(new MailboxId(id), COMMON, follower.queue));
-                            });
-        }
-    }
-
     /** Starts tasks up to this shard's share of the node's workers, and up to each follower's limit. */
     void startTasks() {
         updateBacklog();
@@ -169,6 +160,9 @@ final class TaskDispatcher {
             updateBacklog();
         }
         for (Replica follower : followers) {
+            if (!follower.hasListedCache && !follower.isListingCache && isDue(follower) && !table.isIdle()) {
+                listCache(follower);
+            }
             for (Task task = selectFollowerTask(follower); task != null; task = selectFollowerTask(follower)) {
                 startFollowerAttempt(follower, task);
             }
@@ -180,6 +174,29 @@ final class TaskDispatcher {
     /** Leaves this shard's share of the workers to others, until the next {@link #startTasks}. */
     void releaseWorkers() {
         setQueuedWork(0);
+    }
+
+    /** Moves the mailboxes whose replays the follower keeps to its queue. */
+    private void listCache(Replica follower) {
+        follower.isListingCache = true;
+        step.events()
+                .await(
+                        callFollower(follower, FollowerTask.newBuilder().setListsCache(true)),
+                        result -> {
+                            follower.isListingCache = false;
+                            follower.hasListedCache = true;
+                            follower.declineCount = 0;
+                            result.getCachedMailboxesList()
+                                    .forEach(id -> table.moveIfQueued(new MailboxId(id), COMMON, follower.queue));
+                        },
+                        failure -> {
+                            follower.isListingCache = false;
+                            suspendFollower(follower, failure);
+                        });
+    }
+
+    private boolean isDue(Replica follower) {
+        return getNanos() - follower.nextOfferNanos >= 0;
     }
 
     private @Nullable Task selectLocalTask() {
@@ -198,9 +215,7 @@ final class TaskDispatcher {
     }
 
     private @Nullable Task selectFollowerTask(Replica follower) {
-        if (!follower.hasListedCache
-                || follower.taskCount >= follower.maxTaskCount
-                || getNanos() - follower.nextOfferNanos < 0) {
+        if (!follower.hasListedCache || follower.taskCount >= follower.maxTaskCount || !isDue(follower)) {
             return null;
         }
         if (table.countQueued(follower.queue) > 0) {
@@ -219,7 +234,7 @@ final class TaskDispatcher {
         long nowNanos = getNanos();
         for (Replica other : replicas) {
             int queuedCount = table.countQueued(other.queue);
-            boolean isDeclining = isLocal(idle) && other.hasListedCache && other.declineCount > 0;
+            boolean isDeclining = isLocal(idle) && (!other.hasListedCache || other.declineCount > 0);
             if (queuedCount > 0
                     && (isDeclining || other.meter.estimateMs(queuedCount, nowNanos) > MIN_STOLEN_QUEUE_MS)) {
                 return takeLast(other.queue, idle);
@@ -283,10 +298,10 @@ final class TaskDispatcher {
         }
         task.ids.forEach(id -> request.addMailboxes(id.value()));
         step.events()
-                .await(
-                        callFollower(follower, request),
-                        result -> onFollowerResult(follower, task, result),
-                        failure -> onFollowerFailure(follower, task, failure));
+                .await(callFollower(follower, request), result -> onFollowerResult(follower, task, result), failure -> {
+                    endAttempt(task, follower, BatchResult.EMPTY);
+                    suspendFollower(follower, failure);
+                });
     }
 
     private CompletableFuture<FollowerResult> callFollower(Replica follower, FollowerTask.Builder request) {
@@ -318,16 +333,15 @@ final class TaskDispatcher {
         }
     }
 
-    private void onFollowerFailure(Replica follower, Task task, Throwable failure) {
+    private void suspendFollower(Replica follower, Throwable failure) {
         LOG.debug(
                 "Follower {} of shard {} did not complete a task",
                 getAddress(follower),
                 step.shard().getShard(),
                 failure);
         follower.maxTaskCount = 1;
-        follower.declineCount++;
+        follower.hasListedCache = false;
         follower.nextOfferNanos = getNanos() + FAILURE_DELAY_NANOS;
-        endAttempt(task, follower, BatchResult.EMPTY);
         table.moveQueued(follower.queue, COMMON);
     }
 

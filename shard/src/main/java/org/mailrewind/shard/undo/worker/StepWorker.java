@@ -49,7 +49,9 @@ public final class StepWorker {
     /** After this time a task starts no further mailbox, so that shards take turns and a pause takes effect. */
     private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long MAX_FOLLOWER_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** A check follows about a millisecond of work. A limit on time would make a starved follower discard short replays. */
+    private static final int MAX_FOLLOWER_CHECK_COUNT = 500;
+
     private static final long LONG_HISTORY_VERB_COUNT = 10_000;
     private static final long MAX_BUILT_BYTES = 256 << 10;
 
@@ -138,6 +140,7 @@ public final class StepWorker {
         private final UndoTotalsBuilder totals = new UndoTotalsBuilder();
         private long mailboxCount;
         private long builtBytes;
+        private int checkCount;
         private long verbCount;
         private long verbCountWithoutSegment;
 
@@ -328,7 +331,7 @@ public final class StepWorker {
             awaitAllowance();
             return isStopped.getAsBoolean()
                     || isSkipped(work.replayer.getId())
-                    || (mode == Mode.FOLLOWER && pace.getElapsedNanos() > MAX_FOLLOWER_TASK_NANOS);
+                    || (mode == Mode.FOLLOWER && ++checkCount > MAX_FOLLOWER_CHECK_COUNT);
         }
 
         private void awaitAllowance() {
