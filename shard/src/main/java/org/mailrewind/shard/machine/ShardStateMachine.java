@@ -49,6 +49,9 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
     /** Bounds the heap that a long batch uses while a replica catches up, and that of an entry with large commands. */
     private static final long MAX_UNCOMMITTED_BYTES = 4 << 20;
 
+    /** Cutovers' rows do not coalesce, so they are written while the CPU's cache still has them. */
+    private static final long MAX_UNCOMMITTED_UNDO_BYTES = 64 << 10;
+
     /** The responses wait in the heap until their batch ends. The client of a further one asks again. */
     private static final long MAX_BATCH_RESPONSE_BYTES = 8 << 20;
 
@@ -190,8 +193,10 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         int appliedCommandCount = index == shard.getAppliedIndex() + 1 ? shard.getPartialCommandCount() : 0;
         long startBytes = shard.getUncommittedBytes();
         boolean isResumable = true;
+        boolean hasUndoCommand = false;
         for (Command command : entry.getCommandsList()) {
             digestRange = command.hasDigestRange() ? command.getDigestRange() : digestRange;
+            hasUndoCommand |= command.hasUndo();
             if (results.size() < appliedCommandCount) {
                 results.add(createUnknownOutcome("the command was applied before a restart"));
                 continue;
@@ -212,7 +217,8 @@ public final class ShardStateMachine implements StateMachine<Entry, List<Object>
         if (digestRange != null) {
             commitWrites(index, 0);
             listener.onDigestRange(digestRange);
-        } else if (shard.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+        } else if (shard.getUncommittedBytes()
+                > (hasUndoCommand ? MAX_UNCOMMITTED_UNDO_BYTES : MAX_UNCOMMITTED_BYTES)) {
             commitWrites(index, 0);
         }
         return results;
