@@ -100,8 +100,11 @@ public final class GuardAdoption {
         }
     }
 
+    /** A shard that has had no verb below level 4 has no pending returns. */
     private static boolean mayAdopt(StoredMailbox mailbox) {
-        return mailbox.getLastCutover() != 0 && mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+        return mailbox.getLastCutover() != 0
+                && mailbox.getShard().getLastPositionBelowLevel4() != 0
+                && mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
     }
 
     private static void adoptGroups(MailboxWriter mailbox, List<MessageId> memberIds) {
