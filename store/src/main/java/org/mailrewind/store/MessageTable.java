@@ -51,6 +51,11 @@ public final class MessageTable {
             }
             return true;
         }
+        return scanRange(folderId, firstUid, lastUid, visitor);
+    }
+
+    /** Like {@link #visit}, always with an iterator, which a bulk view reuses. */
+    public boolean scanRange(long folderId, long firstUid, long lastUid, Predicate<StoredMessage> visitor) {
         try (Cursor cursor = scanUids(Keys.MESSAGE, folderId, firstUid, lastUid)) {
             while (cursor.next()) {
                 if (!visitor.test(StoredMessage.decode(folderId, readSecondField(cursor), cursor.getValue()))) {
