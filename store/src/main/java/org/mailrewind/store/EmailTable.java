@@ -311,6 +311,11 @@ public final class EmailTable {
         }
     }
 
+    /** Like {@link #prefetchEmails}, for a row that the caller knows. */
+    public void putPrefetchedEmail(EmailId id, StoredEmail email) {
+        prefetchedEmails.put(id, email);
+    }
+
     /** Must precede any write of an email's row except by {@link #updateUsage}. */
     void discardPrefetchedEmails() {
         prefetchedEmails.clear();

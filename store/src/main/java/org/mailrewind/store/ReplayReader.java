@@ -252,6 +252,11 @@ public final class ReplayReader implements AutoCloseable {
                 new Decoder(loadRow().getArray(), loadRow().getStart()));
     }
 
+    /** See {@link SegmentEntry#findDeliveredEmail}, for the current record. */
+    public @Nullable StoredEmail findDeliveredEmail() {
+        return entry == null ? null : entry.findDeliveredEmail();
+    }
+
     /** Returns the stored results of the header tests for the current record, a delivery, or null. */
     public @Nullable TestResults findTestResults() {
         return entry == null ? null : entry.getTestResults();

@@ -21,7 +21,6 @@ import org.mailrewind.store.segment.SegmentEntry;
 import org.mailrewind.store.segment.SegmentPlanner;
 import org.mailrewind.store.segment.SegmentReader;
 import org.mailrewind.store.segment.SegmentWriter;
-import org.mailrewind.store.segment.SegmentWriter.EmailMetadata;
 
 /** Brings a replica's replay segments up to date with a view. New verbs, merges and rebuilds take the same path. */
 public final class SegmentBuilder {
@@ -135,7 +134,7 @@ public final class SegmentBuilder {
         }
         EmailId id = new EmailId(position);
         byte[] header = isStaged || record.readDelivery().isRepeat() ? Keys.EMPTY_VALUE : readIntactHeader(history, id);
-        EmailMetadata email = SegmentWriter.canStoreHeader(header) ? findEmail(mailbox, position) : null;
+        StoredEmail email = SegmentWriter.canStoreHeader(header) ? findEmail(mailbox, position) : null;
         // A salvage can have replaced the email, and then its size differs from the record's.
         if (email == null
                 || email.headerSizeBytes() != header.length
@@ -144,8 +143,7 @@ public final class SegmentBuilder {
             return;
         }
         long uid = record.getImageCount() == 1 ? HistoryTable.readFirstUid(new Decoder(row)) : 0;
-        writer.addDelivery(
-                record, row, header, email.messageIdHash(), uid, tester.computeResults(record.readDelivery(), header));
+        writer.addDelivery(record, row, header, email, uid, tester.computeResults(record.readDelivery(), header));
     }
 
     /** Returns no bytes for a damaged header. A repair may discard an email on a segment's fields without verifying them. */
@@ -157,10 +155,7 @@ public final class SegmentBuilder {
         }
     }
 
-    private static @Nullable EmailMetadata findEmail(@Nullable StoredMailbox mailbox, long emailId) {
-        StoredEmail email = mailbox == null ? null : mailbox.getEmails().find(new EmailId(emailId));
-        return email == null
-                ? null
-                : new EmailMetadata(email.sizeBytes(), email.headerSizeBytes(), email.messageIdHash());
+    private static @Nullable StoredEmail findEmail(@Nullable StoredMailbox mailbox, long emailId) {
+        return mailbox == null ? null : mailbox.getEmails().find(new EmailId(emailId));
     }
 }

@@ -62,6 +62,19 @@ public record StoredEmail(
                 Usage.NONE);
     }
 
+    /** Returns a delivered email that has a header row and no chunks. */
+    public static StoredEmail createInline(
+            int sizeBytes, int headerSizeBytes, long timeMs, long messageIdHash, boolean hasAttachmentRow) {
+        return new StoredEmail(
+                sizeBytes, headerSizeBytes, timeMs, 0, messageIdHash, 0, 0, NOT_SHARED, hasAttachmentRow, Usage.NONE);
+    }
+
+    /** Returns whether {@link #createInline} with {@code timeMs} gives this email, except its usage. */
+    public boolean isInlineDeliveryAt(long timeMs) {
+        return equals(createInline(sizeBytes, headerSizeBytes, timeMs, messageIdHash, hasAttachmentRow)
+                .withUsage(usage));
+    }
+
     /** Returns the {@link #messageIdHash} of a Message-ID with its angle brackets. */
     public static long hashMessageId(String messageId) {
         return ByteBuffer.wrap(Sha256.createDigest().digest(messageId.getBytes(UTF_8)))

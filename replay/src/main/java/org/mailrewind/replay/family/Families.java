@@ -38,6 +38,9 @@ public final class Families {
     /** A verification replays this many families at a time, and keeps only those that differ. */
     private static final int VERIFIED_BATCH_SIZE = 32_768;
 
+    /** A cutover asks once for each changed message, so an unbounded family would take quadratic time. */
+    private static final int MAX_LISTED_FAMILY_SIZE = 8;
+
     private static final int REQUEST_SIZE_BYTES = 160;
 
     private final ReplayPlan plan;
@@ -135,6 +138,20 @@ public final class Families {
     public @Nullable FamilyResult findResult(long emailId) {
         FamilyReplay family = table.findFamily(emailId);
         return family == null ? null : family.computeResult(context);
+    }
+
+    /** Returns the email's live messages, or null if the replay does not follow its family or that is large. */
+    public @Nullable List<MessageId> findLiveMessageIds(long emailId) {
+        if (table.memoized.hasEmail(emailId)) {
+            return table.memoized.listLiveMessageIds(emailId);
+        }
+        FamilyReplay family = table.findFamily(emailId);
+        return family == null || family.getMessageCount() > MAX_LISTED_FAMILY_SIZE
+                ? null
+                : family.listLiveMessages().stream()
+                        .filter(message -> message.emailId().value() == emailId)
+                        .map(Message::id)
+                        .toList();
     }
 
     public @Nullable DeliveredMessage findDeliveredMessage(MessageId id) {

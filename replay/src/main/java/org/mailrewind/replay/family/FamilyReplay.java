@@ -1,6 +1,7 @@
 package org.mailrewind.replay.family;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -210,6 +211,10 @@ final class FamilyReplay {
     /** Returns false if the rules of an earlier release may have shaped the live family. */
     boolean isVerifiable() {
         return !hasRecordInOlderRulesSpan && !hasEarlierReleaseProtection;
+    }
+
+    List<Message> listLiveMessages() {
+        return live.listMessages();
     }
 
     /** Returns the family's size for memory estimates, which is at least 1. */

@@ -32,6 +32,7 @@ public final class FamilyTrie {
             @Nullable UnchangedEmail unchangedEmail,
             @Nullable ShownLevel shown,
             boolean isIndexed,
+            boolean hasLiveMessage,
             int messageCount) {}
 
     /** The family after {@link #steps}. */

@@ -283,6 +283,7 @@ public final class MemoizedFamilies {
                 unchanged,
                 family.delivered == null ? null : family.delivered.shown(),
                 wasIndexed || family.findUnprotectedMessage() != null,
+                !result.live().isEmpty(),
                 family.getMessageCount());
     }
 
@@ -335,6 +336,11 @@ public final class MemoizedFamilies {
         Entry entry = entriesByEmail.get(emailId);
         ShownLevel shown = entry == null ? null : entry.getResult().shown();
         return entry == null || entry.delivered == null || shown == null ? null : entry.delivered.withShown(shown);
+    }
+
+    /** Precondition: the email's family is here. */
+    List<MessageId> listLiveMessageIds(long emailId) {
+        return entriesByEmail.get(emailId).getResult().hasLiveMessage() ? List.of(MessageId.of(emailId, 0)) : List.of();
     }
 
     /** Adds the ids of the messages that have a change record, reported or hidden, in any order. */

@@ -137,6 +137,16 @@ public final class MailboxReplay {
         return diffBuilder.listUnchangedEmails();
     }
 
+    /** See {@link Families#findLiveMessageIds}. */
+    public @Nullable List<MessageId> findLiveMessageIds(long emailId) {
+        return families.findLiveMessageIds(emailId);
+    }
+
+    /** Returns whether every verdict of an email that the window has delivered was discard, without the open repair. */
+    public boolean wasDiscarded(long emailId) {
+        return planner.getOldPlan().isDiscarded(emailId);
+    }
+
     /** Returns the live row of a message, if the replayed history tells it. */
     public @Nullable DeliveredMessage findDeliveredMessage(long messageId) {
         return families.findDeliveredMessage(new MessageId(messageId));

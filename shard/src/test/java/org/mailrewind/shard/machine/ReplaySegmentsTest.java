@@ -93,7 +93,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-40.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-40.replay8");
         assertThat(readRecordsAndSubjects()).startsWith(expected.toArray(String[]::new));
     }
 
@@ -107,7 +107,7 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(readRecordsAndSubjects()).isEqualTo(expected);
-        assertThat(listSegmentNames()).containsExactly("0-700.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-700.replay8");
     }
 
     @Test
@@ -124,7 +124,7 @@ class ReplaySegmentsTest extends ShardFixture {
 
         deliverSegments(3, Duration.ZERO);
 
-        assertThat(listSegmentNames()).containsExactly("0-39.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-39.replay8");
         assertThat(countFragmentedRecords()).isEqualTo(39);
     }
 
@@ -141,7 +141,7 @@ class ReplaySegmentsTest extends ShardFixture {
             }
         }
 
-        assertThat(listSegmentNames()).containsExactly("0-400.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-400.replay8");
         assertThat(countFragmentedRecords()).isBetween(100, 300);
     }
 
@@ -187,7 +187,7 @@ class ReplaySegmentsTest extends ShardFixture {
     void restartKeepsOnlySegmentsThatTheRowsCover() throws IOException {
         deliverSegments(1, Duration.ZERO);
         Path file = shard.listSegmentFiles().getFirst();
-        for (String name : List.of("10-20.replay7", "0-10.replay0", "incomplete")) {
+        for (String name : List.of("10-20.replay8", "0-10.replay0", "incomplete")) {
             Files.copy(file, file.resolveSibling(name));
         }
 
@@ -206,7 +206,7 @@ class ReplaySegmentsTest extends ShardFixture {
         assertThat(shard.listSegmentFiles()).isEmpty();
         shard.updateSegments(Long.MAX_VALUE);
 
-        assertThat(listSegmentNames()).containsExactly("0-20.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-20.replay8");
     }
 
     @Test
@@ -221,14 +221,14 @@ class ReplaySegmentsTest extends ShardFixture {
         shard.updateSegments(Long.MAX_VALUE);
 
         assertThat(shard.read(ShardView::getHorizonPosition)).isEqualTo(5);
-        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay7", "15-25.replay7");
+        assertThat(listSegmentNames()).containsExactlyInAnyOrder("5-15.replay8", "15-25.replay8");
     }
 
     @Test
     void keepsSegmentsForTheWholeWindow() throws IOException {
         deliverSegments(3, Duration.ofHours(13));
 
-        assertThat(listSegmentNames()).containsExactly("0-10.replay7", "10-20.replay7", "20-30.replay7");
+        assertThat(listSegmentNames()).containsExactly("0-10.replay8", "10-20.replay8", "20-30.replay8");
     }
 
     @Test
@@ -239,7 +239,7 @@ class ReplaySegmentsTest extends ShardFixture {
         for (int index = 0; index < 20; index++) {
             shard.updateSegments(limitBytes);
             shard.updateSegments(Long.MAX_VALUE);
-            assertThat(listSegmentNames()).containsExactly("20-30.replay7");
+            assertThat(listSegmentNames()).containsExactly("20-30.replay8");
         }
         assertThat(countVerbsWithoutSegment()).isEqualTo(20);
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.model.UidSet;
+import org.mailrewind.client.UidSet;
 import org.mailrewind.shard.machine.Requests;
 
 /** A cutover scans the rows that an earlier one has placed together. */

@@ -17,11 +17,8 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
-import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
-import org.mailrewind.shard.proto.ResolvedRepair;
-import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.store.SegmentBuilder;
 import org.mailrewind.store.ShardView;
@@ -70,23 +67,16 @@ class SegmentReplayPropertyTest extends UserFilterFixture {
             }
 
             assertThat(replayMailbox(repair, true)).isEqualTo(replayMailbox(repair, false));
+            checkDerivedEmailRows(repair);
             runUndo(repair);
+            checkEmailUsage();
         }
     }
 
     private List<Object> replayMailbox(Repair.Builder repair, boolean usesShortcuts) {
-        ResolvedRepair resolved = ResolvedRepair.newBuilder()
-                .setUndo(directive.getUndo() + 1)
-                .setRepair(repair)
-                .setLastFilterVersion(Long.MAX_VALUE)
-                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
-                .build();
-        Address address = new Address(Requests.ADDRESS);
         try (ShardView view = engine.context.openView()) {
-            StoredMailbox mailbox = view.findMailbox(MailboxId.of(address));
-            MailboxReplayer replayer =
-                    new MailboxReplayer(ShardPlan.createForRepair(view, resolved, usesShortcuts), address, mailbox);
-            replayer.catchUp(mailbox, () -> false);
+            StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(Requests.ADDRESS)));
+            MailboxReplayer replayer = runReplayer(mailbox, repair, usesShortcuts);
             return List.of(
                     replayer.computeDiff(mailbox), replayer.computeTotals(mailbox), replayer.listUnchangedEmails());
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -30,14 +31,21 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.Message;
+import org.mailrewind.model.RulesVersion;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.replica.ShardOptions;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.shard.undo.worker.UndoOptions;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 
 /** A shard with one mailbox, real filters and the real undo engine. Every undo rewinds the whole history. */
@@ -164,6 +172,60 @@ abstract class UndoFixture {
                             .forEach(header -> messages.add(folder.getName() + ": " + header.findText("Subject"))));
             return messages.stream().sorted().toList();
         });
+    }
+
+    /** Replays the whole history of {@code mailbox} as the next undo would. */
+    MailboxReplayer runReplayer(StoredMailbox mailbox, Repair.Builder repair, boolean usesShortcuts) {
+        ResolvedRepair resolved = ResolvedRepair.newBuilder()
+                .setUndo(directive.getUndo() + 1)
+                .setRepair(repair)
+                .setLastFilterVersion(Long.MAX_VALUE)
+                .setRulesVersion(RulesVersion.LATEST.getStoredNumber())
+                .build();
+        MailboxReplayer replayer = new MailboxReplayer(
+                ShardPlan.createForRepair(mailbox.getShard(), resolved, usesShortcuts), new Address(ADDRESS), mailbox);
+        replayer.catchUp(mailbox, () -> false);
+        return replayer;
+    }
+
+    /** Compares each email row that a cutover of {@code repair} could derive with the stored one, and returns their number. */
+    int checkDerivedEmailRows(Repair.Builder repair) {
+        return readMailbox(ADDRESS, mailbox -> {
+            MailboxReplayer replayer = runReplayer(mailbox, repair, true);
+            List<EmailId> derivedIds = new ArrayList<>();
+            mailbox.getEmails().visitCreatedAfter(0, (id, stored) -> {
+                StoredEmail derived = replayer.deriveEmail(mailbox, id);
+                if (derived != null) {
+                    StoredEmail.Usage usage = stored.usage();
+                    assertThat(derived)
+                            .isEqualTo(stored.withUsage(new StoredEmail.Usage(
+                                    usage.messageCount(), usage.messageIdXor(), 0, usage.discarded())));
+                    derivedIds.add(id);
+                }
+            });
+            return derivedIds.size();
+        });
+    }
+
+    /** Checks that each email's row counts its live messages. */
+    void checkEmailUsage() {
+        try (ShardView view = engine.context.openView()) {
+            StoredMailbox mailbox = view.findMailbox(MailboxId.of(new Address(ADDRESS)));
+            List<Message> messages = mailbox.getFolders().listAllNames().stream()
+                    .flatMap(name -> mailbox.listMessages(name).stream())
+                    .toList();
+            mailbox.getEmails().visitCreatedAfter(0, (id, email) -> {
+                long[] messageIds = messages.stream()
+                        .filter(message -> message.emailId().equals(id))
+                        .mapToLong(message -> message.id().value())
+                        .toArray();
+                assertThat(email.usage().messageCount())
+                        .as("messages of %s", id)
+                        .isEqualTo(messageIds.length);
+                assertThat(email.usage().messageIdXor())
+                        .isEqualTo(Arrays.stream(messageIds).reduce(0, (first, second) -> first ^ second));
+            });
+        }
     }
 
     void emptyFolder(String name) {

@@ -15,6 +15,7 @@ import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.store.Arrival;
 import org.mailrewind.store.MessagePlacer;
 import org.mailrewind.store.MessageTable;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredMessage;
 import org.mailrewind.store.UidRedirect;
@@ -26,12 +27,15 @@ final class ChangeWriter extends MessagePlacer {
     private final CutoverDraft cutover;
     private final Arrival arrival;
     private @Nullable ChangeEffect previousEffect;
+    private MessageReadAhead readAhead;
+    private List<ChangeRecord> pageChanges = List.of();
 
     ChangeWriter(StoredMailbox draft, CutoverSource source, CutoverDraft cutover) {
         super(draft.reader);
         this.draft = draft;
         this.source = source;
         this.cutover = cutover;
+        readAhead = new MessageReadAhead(draft.messages);
         arrival = new Arrival(draft.reader.getPosition(), cutover.timeMs);
     }
 
@@ -72,12 +76,34 @@ final class ChangeWriter extends MessagePlacer {
         return effect;
     }
 
+    /** Announces the reported change records of the next page. */
+    void beginPage(List<ChangeRecord> changes) {
+        pageChanges = changes;
+        readAhead = new MessageReadAhead(draft.messages);
+        prefetchEmails(changes);
+    }
+
     /** Reads in one batch the emails whose messages {@code changes} create or remove. Their usage is updated from that read. */
-    void prefetchEmails(List<ChangeRecord> changes) {
+    private void prefetchEmails(List<ChangeRecord> changes) {
         List<EmailId> emailIds = new ArrayList<>();
         for (ChangeRecord change : changes) {
-            if (change.hasBefore() != change.hasAfter()) {
-                emailIds.add(new EmailId(change.getEmailId()));
+            if (change.hasBefore() == change.hasAfter()) {
+                continue;
+            }
+            EmailId id = new EmailId(change.getEmailId());
+            StoredEmail derived = source.deriveEmail(id);
+            if (derived == null) {
+                emailIds.add(id);
+            } else {
+                // A later release position only delays reclaiming, and the email's next removal replaces it.
+                StoredEmail.Usage usage = derived.usage();
+                draft.emails.putPrefetchedEmail(
+                        id,
+                        derived.withUsage(new StoredEmail.Usage(
+                                usage.messageCount(),
+                                usage.messageIdXor(),
+                                draft.reader.getPosition(),
+                                usage.discarded())));
             }
         }
         draft.emails.prefetchEmails(emailIds);
@@ -134,11 +160,23 @@ final class ChangeWriter extends MessagePlacer {
                     Arrival.UNKNOWN,
                     null);
         }
-        StoredMessage message = draft.messages.find(id);
+        StoredMessage message = readAhead.findMessage(id, countLaterChanges(change));
         if (message == null || message.folderId() != folderId) {
             throw new IllegalStateException("mailbox " + draft.id + " has no message " + id + " in folder " + folderId);
         }
         return message;
+    }
+
+    /** Counts the page's changes of later messages in the folder of {@code change}. */
+    private int countLaterChanges(ChangeRecord change) {
+        int count = 0;
+        for (ChangeRecord other : pageChanges) {
+            if (other.getMessageId() > change.getMessageId()
+                    && other.getBefore().getFolder().equals(change.getBefore().getFolder())) {
+                count++;
+            }
+        }
+        return count;
     }
 
     private FolderDelta getDelta(long folderId) {

@@ -194,7 +194,7 @@ final class CutoverDraft {
         if (messageIds.length > 1 && page.getSerializedSize() > PartBuilder.MAX_PAGE_BYTES) {
             throw new OversizedPageException();
         }
-        writer.prefetchEmails(page.getChangesList());
+        writer.beginPage(page.getChangesList());
         List<ChangeEffect> effects = new ArrayList<>();
         for (ChangeRecord change : listRecords(page)) {
             boolean isHidden = effects.size() < page.getHiddenChangesCount();

@@ -6,6 +6,7 @@ import org.mailrewind.model.DeliveredMessage;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.TrackedIdTable;
 
 /** The diff of a cutover, in pages. It is consistent with the mailbox that is passed along with it. */
@@ -30,6 +31,11 @@ public interface CutoverSource {
     /** Returns null if the message's row must be read. */
     @Nullable
     DeliveredMessage findDeliveredMessage(long messageId);
+
+    /** Returns the email's live row, except its release position, or null if the row must be read. */
+    default @Nullable StoredEmail deriveEmail(EmailId emailId) {
+        return null;
+    }
 
     /** Returns null if the notice must withhold the description. */
     @Nullable

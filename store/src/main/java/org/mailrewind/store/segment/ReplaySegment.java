@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable file with every verb after {@code startPosition} up to {@code endPosition}. Thread-safe. */
 final class ReplaySegment {
     /** A change of the format changes the suffix, so that older files are deleted and rebuilt. */
-    private static final String SUFFIX = ".replay7";
+    private static final String SUFFIX = ".replay8";
 
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})" + Pattern.quote(SUFFIX));
 

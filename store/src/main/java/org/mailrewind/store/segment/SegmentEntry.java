@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordSummary;
+import org.mailrewind.store.StoredEmail;
 
 /**
  * The current verb of a segment. Its row and header fields are in other columns, which are read on demand. One thread reuses
@@ -43,6 +44,18 @@ public final class SegmentEntry {
     /** Returns the size of the whole header block, or zero if the entry has none. */
     public int getHeaderSizeBytes() {
         return outline.hasFields ? outline.headerSizeBytes : 0;
+    }
+
+    /** Returns the row of the email that the verb delivers, without its usage, or null if that takes a read. */
+    public @Nullable StoredEmail findDeliveredEmail() {
+        return outline.isInline
+                ? StoredEmail.createInline(
+                        outline.sizeBytes,
+                        outline.headerSizeBytes,
+                        outline.timeMs,
+                        outline.messageIdHash,
+                        outline.hasAttachmentRow)
+                : null;
     }
 
     /** Returns the size of the email that the verb creates, or zero. */

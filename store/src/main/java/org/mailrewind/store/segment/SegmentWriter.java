@@ -25,6 +25,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.segment.SegmentIndex.Page;
 import org.mailrewind.store.segment.SegmentIndex.Run;
@@ -49,9 +50,6 @@ public final class SegmentWriter implements AutoCloseable {
 
     /** Each hash costs the builder a read. */
     public static final int MAX_HASHED_IMAGE_COUNT = 16;
-
-    /** What a segment keeps of an email's row. */
-    public record EmailMetadata(int sizeBytes, int headerSizeBytes, long messageIdHash) {}
 
     /** The range holds more than {@link #MAX_FILE_BYTES}. */
     static final class TooLargeException extends RuntimeException {
@@ -106,21 +104,21 @@ public final class SegmentWriter implements AutoCloseable {
      *
      * @param findEmail returns the email with an id, or null
      */
-    public void addVerb(RecordOutline record, byte[] row, LongFunction<@Nullable EmailMetadata> findEmail) {
+    public void addVerb(RecordOutline record, byte[] row, LongFunction<@Nullable StoredEmail> findEmail) {
         outline.reset(record.getPosition());
         RecordSummary summary = RecordSummary.summarizeRecord(record);
         if (summary != null) {
             outline.shape = new VerbShape(summary, null);
             for (int index = 0; index < record.getImageCount(); index++) {
                 boolean deletesKeptMessage = summary.isDeletion() && record.wasKept(index);
-                EmailMetadata email = deletesKeptMessage && index < MAX_HASHED_IMAGE_COUNT
+                StoredEmail email = deletesKeptMessage && index < MAX_HASHED_IMAGE_COUNT
                         ? findEmail.apply(record.getEmailId(index))
                         : null;
                 outline.addImage(
                         record.getEmailId(index), deletesKeptMessage, email == null ? 0 : email.messageIdHash());
             }
         }
-        EmailMetadata appended =
+        StoredEmail appended =
                 record.getAction() == Verb.ActionCase.APPEND ? findEmail.apply(record.getPosition()) : null;
         if (appended != null) {
             outline.setEmail(appended.sizeBytes(), appended.headerSizeBytes(), appended.messageIdHash());
@@ -133,15 +131,17 @@ public final class SegmentWriter implements AutoCloseable {
             RecordOutline record,
             byte[] row,
             byte[] header,
-            long messageIdHash,
+            StoredEmail email,
             long uid,
             @Nullable TestResults results) {
         outline.reset(record.getPosition());
         outline.shape = new VerbShape(RecordSummary.summarizeRecord(record), results);
-        outline.setEmail(record.readDelivery().getSizeBytes(), header.length, messageIdHash);
+        outline.setEmail(record.readDelivery().getSizeBytes(), header.length, email.messageIdHash());
         outline.hasFields = true;
         outline.timeMs = record.readDelivery().getTimeMs();
         outline.deliveredUid = uid;
+        outline.isInline = email.isInlineDeliveryAt(outline.timeMs);
+        outline.hasAttachmentRow = email.hasAttachmentRow();
         for (HeaderCursor field = HeaderBlock.of(header).openCursor(); field.advance(); ) {
             int start = field.getStartOffset();
             int column = Columns.findFieldColumn(header, start, field.getNameLength());

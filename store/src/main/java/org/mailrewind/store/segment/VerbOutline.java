@@ -9,6 +9,9 @@ import org.mailrewind.store.kv.Encoder;
 final class VerbOutline {
     private static final int HAS_EMAIL = 1;
     private static final int HAS_FIELDS = 2;
+    private static final int IS_INLINE = 4;
+    private static final int HAS_ATTACHMENT_ROW = 8;
+    private static final int FLAG_COUNT = 4;
 
     long position;
     VerbShape shape = VerbShape.NONE;
@@ -24,6 +27,10 @@ final class VerbOutline {
     // Of a delivery with those fields, or zero.
     long timeMs;
     long deliveredUid;
+
+    // Whether the fields above determine that delivery's email row, and the one further bit of the row.
+    boolean isInline;
+    boolean hasAttachmentRow;
 
     /** The offset in the page at which {@link #decode} has stopped. */
     int fragmentsStart;
@@ -45,6 +52,8 @@ final class VerbOutline {
         hasFields = false;
         timeMs = 0;
         deliveredUid = 0;
+        isInline = false;
+        hasAttachmentRow = false;
         imageCount = 0;
     }
 
@@ -72,7 +81,11 @@ final class VerbOutline {
     void encode(int shapeIndex, long startPosition, Encoder out) {
         out.putVarint(shapeIndex)
                 .putVarint(position - startPosition)
-                .putVarint((long) imageCount << 2 | (hasFields ? HAS_FIELDS : 0) | (sizeBytes != 0 ? HAS_EMAIL : 0));
+                .putVarint((long) imageCount << FLAG_COUNT
+                        | (isInline ? IS_INLINE : 0)
+                        | (hasAttachmentRow ? HAS_ATTACHMENT_ROW : 0)
+                        | (hasFields ? HAS_FIELDS : 0)
+                        | (sizeBytes != 0 ? HAS_EMAIL : 0));
         if (sizeBytes != 0) {
             out.putVarint(sizeBytes).putVarint(headerSizeBytes).putFixed(messageIdHash);
         }
@@ -98,10 +111,12 @@ final class VerbOutline {
         headerSizeBytes = hasEmail ? in.readInt() : 0;
         messageIdHash = hasEmail ? in.readFixed() : 0;
         hasFields = (contents & HAS_FIELDS) != 0;
+        isInline = (contents & IS_INLINE) != 0;
+        hasAttachmentRow = (contents & HAS_ATTACHMENT_ROW) != 0;
         timeMs = hasFields ? in.readFixed() : 0;
         deliveredUid = hasFields ? in.readVarint() : 0;
         imageCount = 0;
-        while (imageCount < contents >>> 2) {
+        while (imageCount < contents >>> FLAG_COUNT) {
             long image = (position << 1) - in.readSigned();
             boolean deletesKeptMessage = (image & 1) != 0;
             addImage(image >>> 1, deletesKeptMessage, deletesKeptMessage ? in.readFixed() : 0);

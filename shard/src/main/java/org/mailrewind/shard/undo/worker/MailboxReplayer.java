@@ -21,6 +21,7 @@ import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MailboxId;
+import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -35,6 +36,7 @@ import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
 import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.cutover.PartBuilder;
@@ -340,6 +342,24 @@ public final class MailboxReplayer {
     @Nullable
     EmailDescription findDescription(EmailId emailId) {
         return newFilter.findDescription(emailId);
+    }
+
+    /** See {@link org.mailrewind.store.cutover.CutoverSource#deriveEmail}. {@code mailbox} must be that of the last {@link #catchUp}. */
+    public @Nullable StoredEmail deriveEmail(StoredMailbox mailbox, EmailId emailId) {
+        StoredEmail email = newFilter.findDeliveredEmail(emailId);
+        List<MessageId> messageIds = email == null ? null : replay.findLiveMessageIds(emailId.value());
+        // An email up to the horizon can have been reclaimed since its delivery was replayed.
+        if (email == null
+                || messageIds == null
+                || emailId.value() <= mailbox.getHorizon().position()) {
+            return null;
+        }
+        long messageIdXor = 0;
+        for (MessageId messageId : messageIds) {
+            messageIdXor ^= messageId.value();
+        }
+        return email.withUsage(
+                new StoredEmail.Usage(messageIds.size(), messageIdXor, 0, replay.wasDiscarded(emailId.value())));
     }
 
     /** Returns this mailbox's share of the report, given the tally of its diff. */

@@ -20,10 +20,12 @@ import org.mailrewind.replay.RepairFilter;
 import org.mailrewind.replay.ReplayPlan;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay;
+import org.mailrewind.store.DeliveredEmails;
+import org.mailrewind.store.StoredEmail;
 
 /** Evaluates the deliveries of one plan of one mailbox. Between catch-ups it keeps what the reports and the cutover need. */
 final class PlanFilter implements RepairFilter {
-    private static final int DESCRIPTION_OVERHEAD_BYTES = 144;
+    private static final int DESCRIPTION_OVERHEAD_BYTES = 192;
 
     /** The notice of a very large mailbox reads the further descriptions from the rows. */
     private static final long MAX_DESCRIPTION_BYTES = Runtime.getRuntime().maxMemory() / 128;
@@ -38,6 +40,9 @@ final class PlanFilter implements RepairFilter {
 
     /** Taken while the filter has the header in hand, which saves the notice a random read per change. */
     private Long2ObjectMap<EmailDescription> descriptions = Long2ObjectMaps.emptyMap();
+
+    /** The rows of the described emails, without their usage, as far as the replay segments have them. */
+    private final DeliveredEmails deliveredEmails = new DeliveredEmails();
 
     private long descriptionBytes;
 
@@ -85,6 +90,12 @@ final class PlanFilter implements RepairFilter {
     @Nullable
     EmailDescription findDescription(EmailId emailId) {
         return descriptions.get(emailId.value());
+    }
+
+    /** Returns the row of a {@linkplain #findDescription described} email without its usage, or null. */
+    @Nullable
+    StoredEmail findDeliveredEmail(EmailId emailId) {
+        return deliveredEmails.findEmail(emailId.value());
     }
 
     long estimateSizeBytes() {
@@ -169,6 +180,10 @@ final class PlanFilter implements RepairFilter {
         EmailDescription description = getEvaluator().describeEmail(delivery);
         descriptions = makeMutable(descriptions);
         descriptions.put(delivery.getPosition(), description);
+        StoredEmail email = getEvaluator().findDeliveredEmail();
+        if (email != null) {
+            deliveredEmails.addEmail(delivery.getPosition(), email);
+        }
         int characterCount =
                 description.getSubject().length() + description.getSender().length();
         descriptionBytes += DESCRIPTION_OVERHEAD_BYTES + (long) Character.BYTES * characterCount;

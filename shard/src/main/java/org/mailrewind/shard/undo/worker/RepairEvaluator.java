@@ -42,6 +42,7 @@ import org.mailrewind.sieve.HeaderTests;
 import org.mailrewind.sieve.SieveScript;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.ReplayReader;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
@@ -302,6 +303,12 @@ final class RepairEvaluator implements AutoCloseable {
         return EmailDescriptions.describe(
                 HeaderBlock.of(live.getReader().readHeaderFields(delivery.getEmailId(), false, DESCRIBED_FIELDS)),
                 delivery.getTimeMs());
+    }
+
+    /** See {@link org.mailrewind.store.ReplayReader#findDeliveredEmail}. */
+    @Nullable
+    StoredEmail findDeliveredEmail() {
+        return live.getReader().findDeliveredEmail();
     }
 
     /** See {@link org.mailrewind.replay.RepairFilter#describeMessage}. */

@@ -8,6 +8,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.EmailDescription;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.EmailTable;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.TrackedIdTable.TrackedId;
 import org.mailrewind.store.cutover.CutoverSource;
@@ -43,6 +44,11 @@ record ReplayedDiff(MailboxReplayer replayer, StoredMailbox mailbox) implements 
     @Override
     public @Nullable DeliveredMessage findDeliveredMessage(long messageId) {
         return replayer.getReplay().findDeliveredMessage(messageId);
+    }
+
+    @Override
+    public @Nullable StoredEmail deriveEmail(EmailId emailId) {
+        return replayer.deriveEmail(mailbox, emailId);
     }
 
     @Override
