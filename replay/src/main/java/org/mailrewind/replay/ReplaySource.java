@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Message;
@@ -15,6 +16,14 @@ public interface ReplaySource extends LiveMailboxView {
 
     /** Visits the records after {@code position} in order. An outline is valid during the call only. */
     void visitRecords(long position, Consumer<RecordOutline> visitor);
+
+    /**
+     * Like {@link #visitRecords}, but it may skip a verb that has a {@link RecordSummary}, is neither a delivery, a deletion nor
+     * the last record, and names only emails that fail {@code isNeeded} at that point.
+     */
+    default void visitNeededRecords(long position, LongPredicate isNeeded, Consumer<RecordOutline> visitor) {
+        visitRecords(position, visitor);
+    }
 
     /** Visits the live messages of the emails, in any order. */
     void visitMessages(Set<EmailId> emailIds, Consumer<Message> visitor);

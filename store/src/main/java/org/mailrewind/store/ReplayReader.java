@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.AbridgedEmail;
 import org.mailrewind.mime.ByteRange;
@@ -19,6 +20,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
+import org.mailrewind.replay.ReplaySource;
 import org.mailrewind.replay.SummarizedRecord;
 import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.kv.Decoder;
@@ -41,6 +43,8 @@ public final class ReplayReader implements AutoCloseable {
         default boolean visitSummary(SummarizedRecord record) {
             return false;
         }
+
+        default void visitSkippedVerbs(int count) {}
     }
 
     private final class SummarizedEntry implements SummarizedRecord {
@@ -118,6 +122,11 @@ public final class ReplayReader implements AutoCloseable {
 
     /** Visits the records after {@code position} and after the mailbox's horizon, and a staged Copy as its {@linkplain HistoryTable#visitSlices slices}. */
     public void visitRecords(long position, RecordVisitor visitor) {
+        visitRecords(position, null, visitor);
+    }
+
+    /** Unless {@code isNeeded} is null, it may skip verbs as {@link ReplaySource#visitNeededRecords} does. */
+    public void visitRecords(long position, @Nullable LongPredicate isNeeded, RecordVisitor visitor) {
         SummarizedEntry summarized = new SummarizedEntry();
         SegmentReader.Visitor rangeVisitor = new SegmentReader.Visitor() {
             @Override
@@ -129,6 +138,16 @@ public final class ReplayReader implements AutoCloseable {
                 if (next.getSummary() == null || !visitor.visitSummary(summarized)) {
                     visitRow(loadRow(), visitor);
                 }
+            }
+
+            @Override
+            public @Nullable LongPredicate findEmailFilter() {
+                return isNeeded;
+            }
+
+            @Override
+            public void visitSkippedVerbs(int count) {
+                visitor.visitSkippedVerbs(count);
             }
 
             @Override

@@ -92,6 +92,11 @@ public final class Families {
         }
     }
 
+    /** Returns false if {@link #acceptRecord} would do nothing for a summarized verb on only this email, other than a delivery or a deletion. */
+    public boolean needsEmail(long emailId) {
+        return table.hasEmail(emailId) || !planner.ignoresSummarizedVerbs();
+    }
+
     /** Replays the families that the records after {@code previousPosition} have affected or enlarged. */
     public void finishPass(long previousPosition, long lastPosition, ReplaySource source) {
         if (planner.getNewPlan().getFolders().hasChangedAfter(previousPosition)) {

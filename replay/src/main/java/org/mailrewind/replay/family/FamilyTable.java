@@ -63,6 +63,10 @@ final class FamilyTable {
         return family;
     }
 
+    boolean hasEmail(long emailId) {
+        return memoized.hasEmail(emailId) || (!familiesByEmail.isEmpty() && familiesByEmail.containsKey(emailId));
+    }
+
     void expandFamilies() {
         if (!memoized.isEmpty()) {
             Arrays.stream(memoized.listEmailIds()).forEach(this::findFamily);

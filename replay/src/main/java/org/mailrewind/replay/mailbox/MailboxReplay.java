@@ -60,7 +60,7 @@ public final class MailboxReplay {
     /** Replays the records that {@code live} has after {@link #getLastPosition}. */
     public void catchUp(ReplaySource live) {
         long previousPosition = lastPosition;
-        live.visitRecords(previousPosition, outline -> {
+        live.visitNeededRecords(previousPosition, families::needsEmail, outline -> {
             lastPosition = outline.getPosition();
             if (lastPosition < planner.getSpans().getEndPosition()) {
                 families.acceptRecord(outline, live);

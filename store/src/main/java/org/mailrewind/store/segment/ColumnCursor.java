@@ -52,6 +52,17 @@ final class ColumnCursor {
         return valueOrdinal < soughtOrdinal ? endOrdinal : Math.max(valueOrdinal, soughtOrdinal + 1);
     }
 
+    int getPageBytes() {
+        return pageBytes;
+    }
+
+    /** Moves past {@code count} values with consecutive ordinals, which end at {@code end} in this page. The next call must be {@link #seekValue}. */
+    void skipValues(int count, int end) {
+        valueOrdinal += count;
+        soughtOrdinal += count;
+        valueEnd = end;
+    }
+
     private void loadPage(int ordinal) throws IOException {
         SegmentIndex index = segment.loadIndex();
         int pageIndex = index.findPage(column, ordinal);

@@ -3,6 +3,7 @@ package org.mailrewind.store.segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
@@ -24,6 +25,7 @@ final class SegmentCursor {
     private long fileOffset;
     private byte[] stored = new byte[0];
     private int ordinal;
+    private long lastSkippedPosition;
     private boolean isUnreadable;
 
     SegmentCursor(ReplaySegments segments, ReplaySegment segment) {
@@ -85,6 +87,36 @@ final class SegmentCursor {
         }
         outline.decode(value.page, value.valueStart, segment.startPosition, index);
         return true;
+    }
+
+    /**
+     * Moves past the following verbs in this page that {@link VerbOutline#findSkippablePosition} accepts, up to {@code endPosition}
+     * exclusive, and returns their number. The run must have a further verb, and one at {@code endPosition} or later.
+     */
+    int skipVerbs(long endPosition, LongPredicate isNeeded) {
+        ColumnCursor outlines = Objects.requireNonNull(columns[Columns.OUTLINES]);
+        SegmentIndex loaded = Objects.requireNonNull(index);
+        int count = 0;
+        int valueEnd = outlines.valueEnd;
+        while (valueEnd < outlines.getPageBytes()) {
+            // Each verb has an outline, so the increase of the ordinal takes one byte.
+            Decoder in = new Decoder(outlines.page, valueEnd + 1);
+            int nextEnd = in.readInt() + in.getOffset();
+            long position = VerbOutline.findSkippablePosition(in, segment.startPosition, loaded, isNeeded);
+            if (position == 0 || position >= endPosition) {
+                break;
+            }
+            lastSkippedPosition = position;
+            valueEnd = nextEnd;
+            count++;
+        }
+        outlines.skipValues(count, valueEnd);
+        ordinal += count;
+        return count;
+    }
+
+    long getLastSkippedPosition() {
+        return lastSkippedPosition;
     }
 
     /** Returns the fragments of the current verb, whose outline is {@code outline}, or null if it has none. */

@@ -3,6 +3,7 @@ package org.mailrewind.store.segment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
@@ -19,6 +20,13 @@ public final class SegmentReader implements AutoCloseable {
 
         /** No readable segment covers the positions after {@code after} up to {@code last}. */
         void visitGap(long after, long last);
+
+        /** Returns the filter of {@link SegmentCursor#skipVerbs}, or null to get every entry. */
+        default @Nullable LongPredicate findEmailFilter() {
+            return null;
+        }
+
+        default void visitSkippedVerbs(int count) {}
     }
 
     private final ReplaySegments files;
@@ -35,6 +43,7 @@ public final class SegmentReader implements AutoCloseable {
     /** Visits the mailbox's verbs after {@code after} up to {@code last}. */
     public void visitRange(long mailboxId, long after, long last, Visitor visitor) {
         long position = after;
+        LongPredicate isNeeded = visitor.findEmailFilter();
         for (int index = findFirstSegment(after); index < cursors.length && position < last; index++) {
             ReplaySegment segment = segments.get(index);
             SegmentCursor cursor = openCursor(index);
@@ -54,6 +63,13 @@ public final class SegmentReader implements AutoCloseable {
                     visitor.visitEntry(entry);
                 }
                 position = Math.max(position, entry.getPosition());
+                int skippedCount = isNeeded == null || entry.getPosition() < after || position >= runEnd
+                        ? 0
+                        : cursor.skipVerbs(runEnd, isNeeded);
+                if (skippedCount > 0) {
+                    position = cursor.getLastSkippedPosition();
+                    visitor.visitSkippedVerbs(skippedCount);
+                }
             }
             if (!cursor.isUnreadable()) {
                 position = segment.endPosition;

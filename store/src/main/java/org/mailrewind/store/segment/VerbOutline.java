@@ -2,6 +2,9 @@ package org.mailrewind.store.segment;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.mailrewind.model.proto.Verb;
+import org.mailrewind.replay.RecordSummary;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
@@ -98,6 +101,25 @@ final class VerbOutline {
                 out.putFixed(imageHashes[index]);
             }
         }
+    }
+
+    /**
+     * Returns the position of the verb at {@code in} if it has a summary, is neither a delivery nor a deletion, and has images but
+     * none whose email satisfies {@code isNeeded}. Otherwise it returns zero.
+     */
+    static long findSkippablePosition(Decoder in, long startPosition, SegmentIndex index, LongPredicate isNeeded) {
+        RecordSummary summary = index.getShape(in.readInt()).summary();
+        if (summary == null || summary.isDeletion() || summary.action() == Verb.ActionCase.DELIVER) {
+            return 0;
+        }
+        long position = startPosition + in.readVarint();
+        int imageCount = in.readInt() >>> 2;
+        for (int image = 0; image < imageCount; image++) {
+            if (isNeeded.test(((position << 1) - in.readSigned()) >>> 1)) {
+                return 0;
+            }
+        }
+        return imageCount == 0 ? 0 : position;
     }
 
     /** Reads the value at {@code start}, up to its fragments. */

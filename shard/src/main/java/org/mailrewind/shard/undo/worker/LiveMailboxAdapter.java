@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
@@ -44,6 +45,7 @@ final class LiveMailboxAdapter implements ReplaySource {
     private final boolean usesSegments;
     private final IntConsumer workListener;
     private final BiConsumer<RecordOutline, ReplayReader> recordListener;
+    private long skippedVerbCount;
     private @Nullable ReplayReader reader;
     private @Nullable Int2ObjectMap<LongList> anonymousIdsBySize;
 
@@ -80,11 +82,25 @@ final class LiveMailboxAdapter implements ReplaySource {
 
     @Override
     public void visitRecords(long position, Consumer<RecordOutline> visitor) {
+        readRecords(position, null, visitor);
+    }
+
+    @Override
+    public void visitNeededRecords(long position, LongPredicate isNeeded, Consumer<RecordOutline> visitor) {
+        readRecords(position, isNeeded, visitor);
+    }
+
+    /** Returns the number of verbs that {@link #visitNeededRecords} has skipped, which the record listener did not get. */
+    long getSkippedVerbCount() {
+        return skippedVerbCount;
+    }
+
+    private void readRecords(long position, @Nullable LongPredicate isNeeded, Consumer<RecordOutline> visitor) {
         RecordOutline outline = new RecordOutline();
         try (ReplayReader opened = new ReplayReader(mailbox, usesSegments)) {
             reader = opened;
             contentKeys = contentKeys == null ? opened.getContentKeys() : contentKeys;
-            opened.visitRecords(position, new ReplayReader.RecordVisitor() {
+            opened.visitRecords(position, isNeeded, new ReplayReader.RecordVisitor() {
                 @Override
                 public void visitRecord(byte[] bytes, int start, int end) {
                     visitOutline(outline.read(bytes, start, end), end - start);
@@ -94,6 +110,12 @@ final class LiveMailboxAdapter implements ReplaySource {
                 public boolean visitSummary(SummarizedRecord record) {
                     visitOutline(outline.read(record), IMAGE_WORK_BYTES * (1 + record.getImageCount()));
                     return true;
+                }
+
+                @Override
+                public void visitSkippedVerbs(int count) {
+                    skippedVerbCount += count;
+                    workListener.accept(IMAGE_WORK_BYTES * count);
                 }
 
                 private void visitOutline(RecordOutline next, int workBytes) {

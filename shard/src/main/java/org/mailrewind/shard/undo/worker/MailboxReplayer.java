@@ -179,6 +179,7 @@ public final class MailboxReplayer {
         checkedBytes = readBytes;
         try {
             replay.catchUp(live);
+            verbCount += live.getSkippedVerbCount();
         } finally {
             oldFilter.endCatchUp();
             newFilter.endCatchUp();
