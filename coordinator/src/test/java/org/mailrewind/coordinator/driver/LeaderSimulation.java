@@ -33,7 +33,7 @@ final class LeaderSimulation {
     private static final Topology TOPOLOGY = InitialTopology.create(
             IntStream.range(0, NODE_COUNT)
                     .mapToObj(node -> NodeDescription.newBuilder()
-                            .setName("node" + node)
+                            .setName("storage" + (node + 1))
                             .setRole(NodeRole.NODE_ROLE_STORAGE)
                             .setRpcAddress(String.valueOf(node))
                             .setZone("zone" + node % ZONE_COUNT)

@@ -99,6 +99,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     private final AtomicBoolean clearingMarkers = new AtomicBoolean();
     private final AtomicBoolean writingIndexes = new AtomicBoolean();
 
+    private @Nullable Leadership previousTickLeadership;
     private long criticalDiskTicks;
     private int tickCount;
     private boolean continuityRecorded;
@@ -392,6 +393,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     @Nullable
     Leadership onTick() {
         Leadership current = refreshLeadership();
+        Leadership previous = previousTickLeadership;
+        previousTickLeadership = current;
+        if (previous != null && current == null && previous.hasFailedToCommit()) {
+            // Its unreplicated entries would otherwise win it the next election too.
+            elector.onStalledLeadership();
+        }
         elector.onTick();
         criticalDiskTicks = context.disk().getState().pressure() == DiskPressure.CRITICAL ? criticalDiskTicks + 1 : 0;
         applyProbe.onTick(node.getCommitIndex(), node.getFsmCaller().getLastAppliedIndex());

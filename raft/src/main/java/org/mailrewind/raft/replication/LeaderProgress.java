@@ -16,22 +16,31 @@ final class LeaderProgress {
 
     private static final int STALL_TIMEOUT_FACTOR = 6;
 
+    /** A timeout that has grown for a peer covers its pauses already. */
+    private static final int GROWN_TIMEOUT_FACTOR = 3;
+
     /** A single command can take seconds on every replica. */
     private static final int APPLY_STALL_FACTOR = 3;
 
     private final long[] recentCommitIndexes = new long[MAX_APPLY_DELAY_TICKS];
+    private final long lastIndexAtElection;
+    private final int configuredTimeoutTicks;
+    private long tickCount;
     private int oldestIndex;
     private long commitIndex;
     private long appliedIndex;
     private long applyStallTicks;
 
     /** @param lastIndex the end of the log at the election, all of which the leader commits first */
-    LeaderProgress(long lastIndex) {
+    LeaderProgress(long lastIndex, int configuredTimeoutTicks) {
+        this.lastIndexAtElection = lastIndex;
+        this.configuredTimeoutTicks = configuredTimeoutTicks;
         Arrays.fill(recentCommitIndexes, lastIndex);
     }
 
     synchronized void onTick(long newCommitIndex, long newAppliedIndex) {
         applyStallTicks = newAppliedIndex == appliedIndex && appliedIndex < commitIndex ? applyStallTicks + 1 : 0;
+        tickCount++;
         commitIndex = newCommitIndex;
         appliedIndex = newAppliedIndex;
         recentCommitIndexes[oldestIndex] = Math.max(recentCommitIndexes[oldestIndex], commitIndex);
@@ -43,12 +52,19 @@ final class LeaderProgress {
         return follower.getAppliedIndex() >= recentCommitIndexes[oldestIndex];
     }
 
-    private static int getStallTicks(int timeoutTicks) {
-        return Math.max(MIN_STALL_TICKS, STALL_TIMEOUT_FACTOR * timeoutTicks);
+    /** Returns whether the leader has had the time to commit the log of its election, and has not. */
+    synchronized boolean hasFailedToCommit() {
+        return tickCount >= 2L * configuredTimeoutTicks && commitIndex < lastIndexAtElection;
+    }
+
+    private int getStallTicks(int timeoutTicks) {
+        return Math.max(
+                Math.max(MIN_STALL_TICKS, STALL_TIMEOUT_FACTOR * configuredTimeoutTicks),
+                GROWN_TIMEOUT_FACTOR * timeoutTicks);
     }
 
     /** Returns whether {@code follower} has long lacked entries without receiving one. */
-    static boolean isStalled(FollowerState follower, int timeoutTicks) {
+    boolean isStalled(FollowerState follower, int timeoutTicks) {
         return follower.stalledTicks() >= getStallTicks(timeoutTicks);
     }
 

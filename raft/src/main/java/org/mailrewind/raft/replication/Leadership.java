@@ -81,7 +81,7 @@ public final class Leadership {
         this.context = context;
         this.node = node;
         this.term = term;
-        this.progress = new LeaderProgress(node.getLastIndex());
+        this.progress = new LeaderProgress(node.getLastIndex(), context.getElectionTicks());
         this.heartbeat = HeartbeatRequest.Group.newBuilder()
                 .setId(node.getGroupId())
                 .setTerm(term)
@@ -253,7 +253,13 @@ public final class Leadership {
 
     /** Returns whether {@code peer} has long lacked entries without receiving one. */
     public boolean isStalled(NodeAddress peer) {
-        return LeaderProgress.isStalled(getFollower(peer), getTimeoutTicks(peer));
+        return progress.isStalled(getFollower(peer), getTimeoutTicks(peer));
+    }
+
+    /** Returns whether this leader has committed nothing, although followers that are a quorum have answered it. */
+    public boolean hasFailedToCommit() {
+        return progress.hasFailedToCommit()
+                && node.getMembership().hasQuorum(peer -> !getFollower(peer).fenced());
     }
 
     /** Returns whether {@code peer} could serve soon after an election. */
