@@ -16,3 +16,5 @@ retries ([protocols](../../docs/reference/protocols.md#replies)). The scripts' s
 - The runner keeps the nodes' logs of a case that does not pass, and prints their last warnings.
 
 **Rejected:** running a failed case again, which would hide a real race.
+
+A second reader (a model) found one script less strict: `races/imported_uids_block_deliveries` checks a delivery, and now makes its single attempt itself.
