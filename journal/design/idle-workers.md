@@ -45,21 +45,60 @@ Nice 7 was faster here, probably because other programs used the same cores and 
 
 `SCHED_IDLE` has a weight of 3 against 1,024. A starved worker may hold a lock, or keep every thread waiting at a safepoint. So `IdlePolicyController` grants it per worker, every 50 ms:
 
-- **Only to a worker that got a tenth of a core** in the last interval. Any other returns to nice 7 for 300 ms. A resting worker therefore starts a small undo or an inspection as before.
+- **Only to a worker that has run** in the last interval. A starved one is back at nice 7 within 100 ms, and a resting one starts a small undo or an inspection as before.
+- **Only while the workers' time and the idle time are 15% of the cores,** so that an undo ends on a saturated node. The first version demanded a tenth of a core per worker, which many lack in a commit.
 - **Only while other processes, interrupts and disk waits take less than a third of the cores.** A safepoint then leaves a core for the worker. Steal time does not count.
   Several nodes on one machine, and an undo that the disk limits, keep the pacer of 0.4.0 with its back-off.
 - **Only if the process may leave the policy again,** which Linux ties to `RLIMIT_NICE`. Two pools, one of each policy, would need no permission, but could not rescue a task that has started.
 
 The target is then 95%, because a cgroup's quota stops all threads alike.
 
+## The cores were still idle
+
+On five separate machines, that version left 0.9 to 1.4 cores of an unfinished node idle, while 2.5 workers waited for one. The waiting is no fault: with a worker on each core, one waits whenever a
+request runs. But only 6.4 of the 8 workers were runnable, for two reasons.
+
+- **The pacer slept within its allowance.** A charge kept at most its own duration as credit. So a quantum of 1 ms discarded the credit that preempted workers needed for their quanta of 10 ms,
+  and workers got about 80% of the allowance. It now keeps 25 ms. On a shared machine the allowance is capped at the core count.
+- **Nothing replaced a worker that waited** for the disk, a lock or its next task. There are now three workers for two cores.
+
+Together they cut the idle time of the 3-core node above from 5.6 to 9.6 core-seconds per undo to 2.1 to 3.4, in three and four undos. About 2 of those seconds are the command's start. They were not measured apart.
+
 ## Background work
 
 The deferral ended a second after a node's own work, and after 30 s in any case. Nodes that had finished thus compacted and checkpointed while they replicated for the
 unfinished, and rehearsed, because the undo had changed the filter. An undo at twice the peak lost its deferral halfway. It now continues for as long as the work lasted, up to 15 s,
 and ends after 60 s. The limits on level-0 files, the log's size and free space are unchanged. Asking the coordinator whether any shard is unfinished would be exact, but needs a message to every node.
-Its gain was not measured: it needs nodes on separate machines.
+Its gain was not measured: it needs many nodes on separate machines. The warm-up now waits too; after a restart it had taken 4.8 core-seconds during an undo.
 
 ## Fixed costs
 
 - **The command's start** read the feature level from `GET /cluster`, which waits for an answer from every node, and for 2 s if one is frozen. It now asks one node. What remains is
   flat: picocli's reflection 36% of the CPU time, and 19% for opening every jar to look for a `System.LoggerFinder`, on another thread.
+- **The collector** only copied: 25 MB per pause, half of it for the second time, because every kept replay survives. With `-XX:MaxTenuringThreshold=0 -XX:MaxNewSize=256m` on a heap of 4 GiB,
+  its threads took 0.50 to 0.60 core-seconds in five undos, against 0.74 to 0.90 in thirteen with a threshold of 1. The bound is for an undo's first pause, which otherwise follows a young generation of up to 60% of the heap.
+  They remain recommended options, since they suit only a storage node's large heap.
+- **The compiler.** On five machines the only rehearsal before the first undo had run 14 minutes earlier, when the load began. Rehearsals now repeat after 2, 4, 8 and 16 minutes; that gain was not measured.
+  After a fresh rehearsal, the first undo still compiled for 4.3 s. Of that, 1.2 s recompiled two protobuf writers that met a second encoder class, and the rest is flat.
+
+## Deliveries
+
+Release 0.3.0 and fdf1cfa7 took turns on 4 cores, with `bench serve lmtp --connections 32` and 6 shards. Per delivery, without the compiler, the storage nodes took 4,175, 3,057 and 3,935 µs
+against 4,066, 2,749 and 3,177, and the front-end 684, 533 and 707 against 629, 493 and 606. **That shows no regression, but the noise exceeds the 12% in question.** The profiles differ as follows.
+
+| Share of the storage nodes' samples | 0.3.0 | fdf1cfa7 | Now |
+| --- | --- | --- | --- |
+| Building replay segments | 2.5% | 5.1% | Unchanged; it pays for the replay |
+| RocksDB's point reads | 5.8% | 7.6% | `META` has a row cache |
+| Preparing a delivery, with its reads | 2.7% | 4.2% | The same |
+
+The front-ends' profiles do not differ in the delivery path. The shard's counters, the absent row of a staged filter and the delivery counts were read from RocksDB for each request or batch: 2.9% of the
+samples here, and 2.4% on a separate machine. Those reads now hit the cache. The change was not timed. The rest is flat: the log's two syncs 6 to 9%, sockets 6 to 7%, and parking and waking threads 8%.
+
+## Tried without a gain
+
+| Option | Result |
+| --- | --- |
+| RocksDB's `HyperClockCache`; a hash index in data blocks | A read took 19.5 and 21.7 µs against 20.1, on one thread. |
+| A Bloom filter on the memtable | A read took 13.8 µs against 20.1, but an insert 2.15 against 1.76. In a commit, inserts take four times as long as memtable reads, so it cancels out. |
+| Slices of 0.3 ms for the request threads, beside bursts like those of apply threads | In the C model, p50 4.8 against 4.9 ms, and p99 23 against 26. It needs a system call that glibc wraps only since 2.41. |

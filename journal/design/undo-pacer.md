@@ -3,6 +3,8 @@
 **Problem.** Release 0.1.0 had [four throttles](undo-throttle.md). On 8 cores they left a third to a half of each node idle
 during the commit, and on 2 cores they protected nobody. The leader's state was spread over a dozen synchronized classes.
 
+[A later change](idle-workers.md) replaces the back-off on a dedicated machine.
+
 ## Design
 
 - **Leader.** Workers return results and change no shared state. One thread per node moves each mailbox through a
