@@ -3,9 +3,11 @@ package org.mailrewind.shard.undo.pacing;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.mailrewind.model.CpuTimes;
 
 /**
  * Decides which workers run under {@code SCHED_IDLE}. Linux treats a core that runs such a thread as free, and preempts
@@ -46,10 +48,18 @@ final class IdlePolicyController {
         }
     }
 
-    private record Totals(CpuUsage usage, long workerNanos) {}
+    /** The counters of the machine and of this process at one instant. */
+    record CpuUsage(CpuTimes machine, long processNanos) {
+        /** Omits steal time, which no scheduling within the machine can change. */
+        long getForeignNanos() {
+            return machine.busyNanos() + machine.diskWaitNanos() - processNanos;
+        }
+    }
+
+    private record Totals(long timeNanos, int cpuCount, long foreignNanos, long spareNanos) {}
 
     private final LongSupplier nanoClock;
-    private final Supplier<CpuUsage> usageReader;
+    private final Supplier<Optional<CpuUsage>> usageReader;
     private final List<WorkerState> workers = new CopyOnWriteArrayList<>();
     private final Deque<Totals> usageWindow = new ArrayDeque<>();
     private long lastUpdateNanos;
@@ -57,7 +67,7 @@ final class IdlePolicyController {
     private boolean allowsIdlePolicy;
     private volatile boolean isMachineDedicated;
 
-    IdlePolicyController(LongSupplier nanoClock, Supplier<CpuUsage> usageReader) {
+    IdlePolicyController(LongSupplier nanoClock, Supplier<Optional<CpuUsage>> usageReader) {
         this.nanoClock = nanoClock;
         this.usageReader = usageReader;
         lastUpdateNanos = nanoClock.getAsLong();
@@ -89,31 +99,29 @@ final class IdlePolicyController {
                 state.isIdle = isIdle;
             }
         }
-        // If the reader throws, the next update ends the policy.
-        allowsIdlePolicy = false;
-        if (isAnyActive) {
-            recordTotals(new Totals(usageReader.get(), workerNanos));
-        } else {
+        CpuUsage usage = isAnyActive ? usageReader.get().orElse(null) : null;
+        if (usage == null) {
             usageWindow.clear();
             isMachineDedicated = false;
+            allowsIdlePolicy = false;
+        } else {
+            CpuTimes machine = usage.machine();
+            recordTotals(new Totals(
+                    nowNanos, machine.cpuCount(), usage.getForeignNanos(), machine.idleNanos() + workerNanos));
         }
     }
 
-    private void recordTotals(Totals totals) {
-        usageWindow.addLast(totals);
+    private void recordTotals(Totals last) {
+        usageWindow.addLast(last);
         if (usageWindow.size() > USAGE_WINDOW_INTERVAL_COUNT + 1) {
             usageWindow.removeFirst();
         }
-        CpuUsage first = usageWindow.getFirst().usage();
-        CpuUsage last = totals.usage();
+        Totals first = usageWindow.getFirst();
         double capacityNanos = (double) last.cpuCount() * (last.timeNanos() - first.timeNanos());
-        long spareNanos = last.idleNanos()
-                - first.idleNanos()
-                + totals.workerNanos()
-                - usageWindow.getFirst().workerNanos();
         isMachineDedicated = capacityNanos > 0
                 && last.cpuCount() == first.cpuCount()
                 && last.foreignNanos() - first.foreignNanos() < MAX_FOREIGN_SHARE * capacityNanos;
-        allowsIdlePolicy = isMachineDedicated && spareNanos >= MIN_SPARE_SHARE * capacityNanos;
+        allowsIdlePolicy =
+                isMachineDedicated && last.spareNanos() - first.spareNanos() >= MIN_SPARE_SHARE * capacityNanos;
     }
 }

@@ -21,24 +21,26 @@ final class LinuxScheduler {
 
     /** Linked on first use. */
     private static final class Functions {
-        static final MethodHandle GET_THREAD_ID = linkFunction("gettid");
-        static final MethodHandle SET_PRIORITY = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
-        static final MethodHandle SET_SCHEDULER = linkFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+        static final MethodHandle GET_CURRENT_THREAD = linkFunction("pthread_self", ADDRESS);
+        static final MethodHandle SET_PRIORITY = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+        static final MethodHandle SET_POLICY =
+                linkFunction("pthread_setschedparam", JAVA_INT, ADDRESS, JAVA_INT, ADDRESS);
 
         /** A {@code struct sched_param} with the priority 0, which both policies require. */
         static final MemorySegment PARAMETERS = Arena.global().allocate(JAVA_INT);
 
-        private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+        private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
             Linker linker = Linker.nativeLinker();
             return linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+                    linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
         }
     }
 
     private LinuxScheduler() {}
 
-    static int getCurrentThreadId() {
-        return callFunction(Functions.GET_THREAD_ID);
+    /** Returns a {@code pthread_t}, which is valid only until the thread exits. */
+    static MemorySegment getCurrentThread() {
+        return (MemorySegment) callFunction(Functions.GET_CURRENT_THREAD);
     }
 
     static void setCurrentNiceValue(int niceValue) {
@@ -49,14 +51,14 @@ final class LinuxScheduler {
      * Selects {@code SCHED_IDLE} or {@code SCHED_OTHER}, and returns whether the kernel has agreed. Leaving {@code
      * SCHED_IDLE} needs {@code CAP_SYS_NICE}, or an {@code RLIMIT_NICE} that allows the thread's nice value.
      */
-    static boolean setIdlePolicy(int threadId, boolean isIdle) {
-        return callFunction(Functions.SET_SCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, Functions.PARAMETERS)
-                == 0;
+    static boolean setIdlePolicy(MemorySegment thread, boolean isIdle) {
+        int policy = isIdle ? SCHED_IDLE : SCHED_OTHER;
+        return (Integer) callFunction(Functions.SET_POLICY, thread, policy, Functions.PARAMETERS) == 0;
     }
 
-    private static int callFunction(MethodHandle function, Object... arguments) {
+    private static Object callFunction(MethodHandle function, Object... arguments) {
         try {
-            return (Integer) function.invokeWithArguments(arguments);
+            return function.invokeWithArguments(arguments);
         } catch (Throwable e) {
             throw new IllegalStateException("a call of the scheduler failed", e);
         }

@@ -1,11 +1,16 @@
 package org.mailrewind.shard.undo.pacing;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.mailrewind.model.CpuTimes;
+import org.mailrewind.shard.undo.pacing.IdlePolicyController.CpuUsage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,11 +18,13 @@ import org.slf4j.LoggerFactory;
 public final class WorkerThreads implements ThreadFactory {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerThreads.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    /** It makes no call after its thread has exited, because the kernel may give the id to another process. */
+    /** It makes no call after its thread has exited, because the handle is then invalid. */
     private static final class KernelThread implements IdlePolicyController.Worker {
         private final long javaThreadId = Thread.currentThread().threadId();
-        private final int kernelThreadId = LinuxScheduler.getCurrentThreadId();
+        private final MemorySegment handle = LinuxScheduler.getCurrentThread();
         private boolean hasExited;
 
         @Override
@@ -27,8 +34,8 @@ public final class WorkerThreads implements ThreadFactory {
 
         @Override
         public synchronized void setIdlePolicy(boolean isIdle) {
-            if (!hasExited && !LinuxScheduler.setIdlePolicy(kernelThreadId, isIdle)) {
-                LOG.warn("Cannot change the scheduling policy of thread {}", kernelThreadId);
+            if (!hasExited && !LinuxScheduler.setIdlePolicy(handle, isIdle)) {
+                LOG.warn("Cannot change the scheduling policy of thread {}", javaThreadId);
             }
         }
 
@@ -39,14 +46,15 @@ public final class WorkerThreads implements ThreadFactory {
     }
 
     private final ThreadFactory threads = BackgroundThreads.createFactory("undo-worker-");
-    private final IdlePolicyController controller = new IdlePolicyController(System::nanoTime, CpuUsage::readTotals);
+    private final IdlePolicyController controller =
+            new IdlePolicyController(System::nanoTime, WorkerThreads::readUsage);
     private final boolean usesIdlePolicy = LinuxScheduler.IS_AVAILABLE && canLeaveIdlePolicy();
 
     /** {@code timer} must run no other task, and must outlast the workers. */
     public WorkerThreads(ScheduledExecutorService timer) {
         if (usesIdlePolicy) {
             long intervalMs = IdlePolicyController.INTERVAL_MS;
-            timer.scheduleWithFixedDelay(this::updatePolicies, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+            timer.scheduleWithFixedDelay(controller::updatePolicies, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         } else {
             LOG.info("Undos leave some cores idle, because this process may not take a thread out of SCHED_IDLE");
         }
@@ -55,20 +63,19 @@ public final class WorkerThreads implements ThreadFactory {
     /** The kernel lets every thread enter the policy, so a temporary one tries the way back. */
     private static boolean canLeaveIdlePolicy() {
         return CompletableFuture.supplyAsync(
-                        () -> LinuxScheduler.setIdlePolicy(0, true) && LinuxScheduler.setIdlePolicy(0, false),
+                        () -> {
+                            MemorySegment thread = LinuxScheduler.getCurrentThread();
+                            return LinuxScheduler.setIdlePolicy(thread, true)
+                                    && LinuxScheduler.setIdlePolicy(thread, false);
+                        },
                         task -> BackgroundThreads.createFactory("undo-probe-")
                                 .newThread(task)
                                 .start())
                 .join();
     }
 
-    private void updatePolicies() {
-        try {
-            controller.updatePolicies();
-        } catch (RuntimeException e) {
-            // A node that has run out of file descriptors cannot read /proc.
-            LOG.debug("Cannot read the machine's CPU usage", e);
-        }
+    private static Optional<CpuUsage> readUsage() {
+        return CpuTimes.readCurrent().map(times -> new CpuUsage(times, SYSTEM.getProcessCpuTime()));
     }
 
     /** Returns whether the kernel keeps the workers from delaying other threads at present. */
@@ -83,6 +90,8 @@ public final class WorkerThreads implements ThreadFactory {
 
     private void runControlled(Runnable task) {
         KernelThread thread = new KernelThread();
+        // A thread inherits the policy of the one that starts it, which may be a worker.
+        thread.setIdlePolicy(false);
         controller.addWorker(thread);
         try {
             task.run();

@@ -1,13 +1,12 @@
 package org.mailrewind.shard.undo.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.model.CpuTimes;
+import org.mailrewind.shard.undo.pacing.IdlePolicyController.CpuUsage;
 
 class IdlePolicyControllerTest implements IdlePolicyController.Worker {
     private static final long INTERVAL_NANOS = IdlePolicyController.INTERVAL_MS * 1_000_000;
@@ -74,25 +73,14 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
         countIdleIntervals(100, 0.5, 1);
         isUsageUnreadable = true;
 
-        for (int interval = 0; interval < 2; interval++) {
-            assertThatThrownBy(() -> countIdleIntervals(1, 0.5, 1)).isInstanceOf(UncheckedIOException.class);
-        }
-
-        assertThat(isIdle).isFalse();
+        assertThat(countIdleIntervals(100, 0.5, 1)).isEqualTo(1);
+        assertThat(controller.isMachineDedicated()).isFalse();
     }
 
     @Test
-    void foreignTimeOmitsStealTimeOtherCpusAndThisProcess() {
-        List<String> statLines = List.of(
-                "cpu  9000 9000 9000 9000 9000 9000 9000 9000 0 0",
-                "cpu0 1000 1000 1000 1000 1000 1000 1000 1000 0 0",
-                "cpu1 1 2 4 1000 8 16 32 1000 0 0",
-                "cpu32 100 0 0 1000 0 0 0 1000 0 0",
-                "ctxt 1");
-        List<String> statusLines = List.of("Cpus_allowed:\t1,00000002", "Cpus_allowed_list:\t1,32");
-
-        assertThat(CpuUsage.parseTotals(7, statusLines, statLines, 1_000_000_000))
-                .isEqualTo(new CpuUsage(7, 2, 630_000_000, 20_000_000_000L));
+    void diskWaitsAreForeignAndStealTimeIsNot() {
+        assertThat(new CpuUsage(new CpuTimes(CPU_COUNT, 700, 1000, 30, 2000), 500).getForeignNanos())
+                .isEqualTo(230);
     }
 
     private int countIdleIntervals(int intervalCount, double workerCores, double foreignCores) {
@@ -108,11 +96,9 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
         return idleCount;
     }
 
-    private CpuUsage readUsage() {
-        if (isUsageUnreadable) {
-            throw new UncheckedIOException(new IOException("Too many open files"));
-        }
-        return new CpuUsage(nowNanos, CPU_COUNT, foreignNanos, idleNanos);
+    private Optional<CpuUsage> readUsage() {
+        CpuTimes machine = new CpuTimes(CPU_COUNT, foreignNanos + workerNanos, idleNanos, 0, 0);
+        return isUsageUnreadable ? Optional.empty() : Optional.of(new CpuUsage(machine, workerNanos));
     }
 
     @Override

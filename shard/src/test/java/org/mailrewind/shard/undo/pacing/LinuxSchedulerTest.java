@@ -3,6 +3,7 @@ package org.mailrewind.shard.undo.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,23 +21,21 @@ class LinuxSchedulerTest {
     @Test
     void policyOfAnotherThreadChanges() throws Exception {
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            int threadId = executor.submit(LinuxScheduler::getCurrentThreadId).get();
+            MemorySegment thread =
+                    executor.submit(LinuxScheduler::getCurrentThread).get();
+            Path directory = executor.submit(() -> Path.of("/proc/thread-self").toRealPath())
+                    .get();
 
-            assertThat(LinuxScheduler.setIdlePolicy(threadId, true)).isTrue();
-            String idlePolicy = readPolicy(threadId);
-            boolean hasLeft = LinuxScheduler.setIdlePolicy(threadId, false);
+            assertThat(LinuxScheduler.setIdlePolicy(thread, true)).isTrue();
+            String idlePolicy = readPolicy(directory);
+            boolean hasLeft = LinuxScheduler.setIdlePolicy(thread, false);
 
-            assertThat(List.of(idlePolicy, readPolicy(threadId))).containsExactly("5", hasLeft ? "0" : "5");
+            assertThat(List.of(idlePolicy, readPolicy(directory))).containsExactly("5", hasLeft ? "0" : "5");
         }
     }
 
-    @Test
-    void usageCoversTheProcessors() {
-        assertThat(CpuUsage.readTotals().cpuCount()).isPositive();
-    }
-
-    private static String readPolicy(int threadId) throws IOException {
-        String status = Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"));
+    private static String readPolicy(Path directory) throws IOException {
+        String status = Files.readString(directory.resolve("stat"));
         return status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[POLICY_FIELD_INDEX];
     }
 }
