@@ -90,6 +90,11 @@ public final class Encoder {
         return length;
     }
 
+    /** Returns an array that starts with the {@link #getSizeBytes} written bytes, and is valid until the next write. */
+    public byte[] getArray() {
+        return bytes;
+    }
+
     public void clear() {
         length = 0;
     }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.mailrewind.mime.ByteRange;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.segment.SegmentIndex.Page;
 
@@ -57,14 +58,14 @@ final class ColumnWriter {
     }
 
     private void finishPage() {
-        byte[] stored = PageCodec.encodePage(page.build());
-        pages.add(new Page(firstOrdinal, extent.getSizeBytes(), stored.length));
-        extent.putRaw(stored);
+        ByteRange stored = PageCodec.encodePage(page.getArray(), page.getSizeBytes());
+        pages.add(new Page(firstOrdinal, extent.getSizeBytes(), stored.getLength()));
+        extent.putRaw(stored.getArray(), stored.getStart(), stored.getLength());
         page.clear();
     }
 
     private void writeExtent() {
-        int fileOffset = file.applyAsInt(ByteBuffer.wrap(extent.build()));
+        int fileOffset = file.applyAsInt(ByteBuffer.wrap(extent.getArray(), 0, extent.getSizeBytes()));
         pages.subList(firstUnwrittenPage, pages.size())
                 .replaceAll(relative ->
                         new Page(relative.firstOrdinal(), fileOffset + relative.fileOffset(), relative.sizeBytes()));

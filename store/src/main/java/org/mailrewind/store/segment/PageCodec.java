@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
+import org.mailrewind.mime.ByteRange;
 
 /** The stored form of a page: a checksum of the rest, the original size, and the compressed entries. */
 final class PageCodec {
@@ -26,13 +27,14 @@ final class PageCodec {
         return LZ4Factory.nativeInstance();
     }
 
-    static byte[] encodePage(byte[] entries) {
+    /** Encodes the first {@code sizeBytes} of {@code entries}. */
+    static ByteRange encodePage(byte[] entries, int sizeBytes) {
         LZ4Compressor compressor = LZ4.fastCompressor();
-        byte[] stored = new byte[HEADER_BYTES + compressor.maxCompressedLength(entries.length)];
-        int storedBytes = HEADER_BYTES + compressor.compress(entries, 0, entries.length, stored, HEADER_BYTES);
-        ByteBuffer page = ByteBuffer.wrap(stored, 0, storedBytes).putInt(Integer.BYTES, entries.length);
+        byte[] stored = new byte[HEADER_BYTES + compressor.maxCompressedLength(sizeBytes)];
+        int storedBytes = HEADER_BYTES + compressor.compress(entries, 0, sizeBytes, stored, HEADER_BYTES);
+        ByteBuffer page = ByteBuffer.wrap(stored, 0, storedBytes).putInt(Integer.BYTES, sizeBytes);
         page.putInt(0, computeChecksum(stored, storedBytes));
-        return Arrays.copyOf(stored, storedBytes);
+        return new ByteRange(stored, 0, storedBytes);
     }
 
     /** Verifies the page at the start of {@code stored}, and returns the size of its entries. */

@@ -246,7 +246,7 @@ public final class SegmentWriter implements AutoCloseable {
     private void flushValue(int column) {
         Encoder value = values[column];
         if (value.getSizeBytes() > 0) {
-            columns[column].addValue(ordinal, value.build(), 0, value.getSizeBytes());
+            columns[column].addValue(ordinal, value.getArray(), 0, value.getSizeBytes());
             value.clear();
         }
     }
