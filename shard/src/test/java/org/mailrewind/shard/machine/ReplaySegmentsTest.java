@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,6 +167,44 @@ class ReplaySegmentsTest extends ShardFixture {
                 .isEqualTo(shard.listHistory().stream()
                         .filter(record -> record.getPosition() > 100 && record.getLayoutEventsCount() > 0)
                         .toList());
+    }
+
+    @Test
+    void readerSkipsExactlyTheVerbsOnOtherEmails() throws IOException {
+        shard.deliverMany(3, "INBOX");
+        for (int uid : List.of(1, 2, 3, 1, 3)) {
+            shard.write(Requests.addFlags(
+                    Requests.select(TestShard.INBOX, UidSet.ofRange(uid, uid)),
+                    "k" + shard.listHistory().size()));
+        }
+        shard.updateSegments(Long.MAX_VALUE);
+        List<Long> visitedPositions = new ArrayList<>();
+        LongSet testedEmailIds = new LongOpenHashSet();
+        AtomicInteger skippedCount = new AtomicInteger();
+        LongPredicate isNeeded = emailId -> {
+            testedEmailIds.add(emailId);
+            return emailId == 2;
+        };
+
+        try (ShardView view = shard.openReplayView();
+                ReplayReader reader = new ReplayReader(view.findMailbox(TestShard.MAILBOX), true)) {
+            reader.visitRecords(0, isNeeded, new ReplayReader.RecordVisitor() {
+                @Override
+                public void visitRecord(byte[] bytes, int start, int end) {
+                    visitedPositions.add(
+                            new RecordOutline().read(bytes, start, end).getPosition());
+                }
+
+                @Override
+                public void visitSkippedVerbs(int count) {
+                    skippedCount.addAndGet(count);
+                }
+            });
+        }
+
+        assertThat(visitedPositions).containsExactly(1L, 2L, 3L, 5L, 8L);
+        assertThat(skippedCount).hasValue(3);
+        assertThat(testedEmailIds.toLongArray()).containsExactlyInAnyOrder(1, 2, 3);
     }
 
     @Test

@@ -113,7 +113,7 @@ final class VerbOutline {
             return 0;
         }
         long position = startPosition + in.readVarint();
-        int imageCount = in.readInt() >>> 2;
+        int imageCount = in.readInt() >>> FLAG_COUNT;
         for (int image = 0; image < imageCount; image++) {
             if (isNeeded.test(((position << 1) - in.readSigned()) >>> 1)) {
                 return 0;
