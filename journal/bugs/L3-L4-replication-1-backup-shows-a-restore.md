@@ -26,7 +26,8 @@ random generator and sends an event, which would arrive after the resumed thread
 **Cost.** Each poll grows by about 20 bytes per group. After a reboot, the start takes 1 s longer, and a listing and a read per group, in parallel, and at most 5 s longer. A deliberate return to a snapshot needs a forced recovery.
 
 **What remains.** A restore that neither witness shows in time: the front-ends have restarted or poll other nodes, and the backup is absent, slow or behind.
-A *leader* that resumes from memory continues its term without an election.
+A *leader* that resumes from memory needs no election. It raises its fence when a front-end reports a later entry of its term, but may first
+accept writes, and notices nothing once its log is as long. No script shows that, because a test cannot revert a process.
 
 **Tests.** `RestoredDiskTest.restoreThatOnlyTheBackupShowsWaitsForAForcedRecovery` and `unfencedReplicasElectNoLogThatLacksAWitnessedEntry`,
 `recovery/restored_disks_behind_backup_serve_old_mail.py`, and the scenario `front-end` of the three earlier scripts. Their other scenarios now restart the front-end, so each still tests one kind of evidence.

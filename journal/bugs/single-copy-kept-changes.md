@@ -12,7 +12,8 @@ It is a file beside the directories, because operators import every directory of
 
 **Cost.** The file holds the shard's password hashes until the operator deletes it. A recovery that has lost only flags now warns too.
 
-**What remains.** No command applies the file. An account stores no position of its last change, so a replica with no later verb writes nothing.
+**What remains.** No command applies the file. An account stores no position of its last change, so a replica with no later verb writes nothing
+(`recovery/kept_data_omits_sole_account_change.py`). Writing the accounts always would warn after every recovery that has lost nothing.
 Mail that a survivor accepted under `--accept-single-copy` is lost with its only disk, which no program can prevent.
 
 **Test.** `ShardReplicaTest.keptChangesHaveTheAccountsAndTheLaterFlagsAndFolders`.

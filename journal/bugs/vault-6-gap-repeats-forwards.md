@@ -9,6 +9,7 @@ restore's own step. Ending them in the gap's command would have been one unbound
 of earlier mail are then recorded as ended, so that no later undo sends them.
 
 **Cost.** Mail that the lost timeline had not sent goes to INBOX instead, about a second after the shard serves. After a gap below feature level 5, a commit that had begun is marked when its next stage is
-requested at that level. An undo that had only been replayed is not: release 0.4.0 stored nothing that orders its opening and the gap.
+requested at that level. An undo that had only been replayed is marked by the replay that the upgrade requires, even if it was opened after the gap, because
+release 0.4.0 stored nothing that orders the two (`UnsentMailTest.undoThatWasOpenAtAGapBeforeTheUpgradeForwardsOnlyLaterMail`).
 
 **Test.** `UnsentMailTest.lossyGapEndsOnlyEarlierEntries` and `undoThatWasOpenAtAGapForwardsOnlyLaterMail`

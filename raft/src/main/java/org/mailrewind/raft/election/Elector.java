@@ -311,6 +311,15 @@ public final class Elector {
     public synchronized void onTick() {
         tick++;
         if (node.getLeaderTerm() != 0) {
+            // Only a leader that has resumed from a memory snapshot lacks a committed entry of its own term.
+            LogPosition witnessed = context.witnessedCommits().getEntry(node.getGroupId(), node.getLastEntry());
+            if (witnessed.term() == node.getLeaderTerm()
+                    && witnessed.index() > node.getLastEntry().index()) {
+                revertCheck.accept(WitnessedState.newBuilder()
+                        .setTerm(witnessed.term())
+                        .setStoredIndex(witnessed.index())
+                        .build());
+            }
             recordLeaderContact(null);
             deferCampaign(context.getElectionTicks() / 2);
             return;
@@ -348,7 +357,7 @@ public final class Elector {
 
     private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
         detector.onHeartbeat(remoteLeader);
-        if (fence.lifted()) {
+        if (fence.lifted() && !retired) {
             context.witnessedCommits().clearEntries(node.getGroupId());
         }
         lastActivityTick = tick;

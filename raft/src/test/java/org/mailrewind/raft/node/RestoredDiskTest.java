@@ -181,6 +181,20 @@ class RestoredDiskTest {
     }
 
     @Test
+    void leaderThatLacksAWitnessedEntryOfItsTermRaisesItsFence() throws IOException {
+        startCluster(3);
+        cluster.waitForMarkerRemoval();
+        Node leader = cluster.waitForLeader();
+        Node stopped = cluster.listOthers(leader).getFirst();
+        stopped.kill();
+
+        waitUntil("the fence", () -> {
+            leader.raft.addWitnessedCommit(TestCluster.GROUP, new LogPosition(leader.group.getTerm(), 1000));
+            return leader.group.getStatus().awaitedVoters().equals(List.of(stopped.address));
+        });
+    }
+
+    @Test
     void restoredSoleVoterWaitsForTheOperator() throws IOException {
         startCluster(1);
         Path backup = first.copyDisk();

@@ -225,6 +225,24 @@ class UnsentMailTest extends UserFilterFixture {
     }
 
     @Test
+    void undoThatWasOpenAtAGapBeforeTheUpgradeForwardsOnlyLaterMail() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        activateFilter("discard;");
+        activateScript(FORWARD);
+        deliverEmail("earlier");
+        replayUndo(createFilterRepair("keep;"));
+        recoverShard();
+        featureLevel = FeatureLevel.LATEST;
+        deliverEmail("later");
+        directive.setReplaySequence(directive.getSequence() + 1);
+        runStep(UndoStep.UNDO_STEP_REPLAY);
+        runStep(UndoStep.UNDO_STEP_COMMIT);
+
+        assertThat(sendQueuedMail()).containsExactly("home@example.com: later");
+        assertThat(listMessages()).containsExactly("INBOX: earlier", "INBOX: later");
+    }
+
+    @Test
     void discardedReplicaKeepsAQueuedForwardInInbox(@TempDir Path root) throws IOException {
         activateScript("if header :is \"Subject\" \"spam\" { discard; } else { " + FORWARD + " }");
         deliverEmail("a");

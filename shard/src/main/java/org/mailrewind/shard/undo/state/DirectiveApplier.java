@@ -27,6 +27,7 @@ import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.StepResults;
 import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.store.Horizon;
+import org.mailrewind.store.OutboxQueue;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredOperation;
 
@@ -291,6 +292,13 @@ public final class DirectiveApplier {
         Repair repair = requested.build();
         if (!reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
             repair.getCancelledOperationsList().forEach(transaction::stopOperation);
+        }
+        if (isOpen
+                && reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                && resolved.getRulesVersion()
+                        < RulesVersion.forFeatureLevel(FeatureLevel.RELEASE_0_5).getStoredNumber()) {
+            // A gap below that level has marked no undo, and may have followed the opening of this one.
+            resolved.setLostPosition(OutboxQueue.getLostPosition(reader));
         }
         boolean isNewRepair = !isOpen || !repair.equals(resolved.getRepair());
         if (isNewRepair || current.getStep() != UNDO_STEP_REPLAY || repeatsReplay(directive, current)) {
