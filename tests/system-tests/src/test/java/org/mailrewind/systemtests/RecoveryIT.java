@@ -218,7 +218,8 @@ class RecoveryIT {
         waitForProblem(keptDirectory.toString());
         waitUntil("the lost email is kept", () -> containsText(keptDirectory, "Subject: lost"));
         try (Stream<Path> dumps = Files.list(keptDirectory)) {
-            Path maildir = dumps.findFirst().orElseThrow().resolve(mailbox);
+            Path dump = dumps.filter(Files::isDirectory).findFirst().orElseThrow();
+            Path maildir = dump.resolve(mailbox);
             cluster.run("mailbox", "import", mailbox, "--maildir", maildir.toString());
         }
         try (MailClient client = cluster.login(mailbox)) {
