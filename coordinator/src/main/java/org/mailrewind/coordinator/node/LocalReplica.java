@@ -31,12 +31,12 @@ final class LocalReplica {
     private volatile @Nullable Change change;
     private CompletableFuture<Void> transfer = CompletableFuture.completedFuture(null);
 
-    LocalReplica(int number, RaftGroup<?, ?> group, NodeAddress self, SlowNodes slowNodes) {
+    LocalReplica(int number, RaftGroup<?, ?> group, NodeAddress self, SlowNodes slowNodes, long nowMs) {
         this.number = number;
         this.group = group;
         this.self = self;
         this.transferPolicy =
-                new TransferPolicy(node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node));
+                new TransferPolicy(node -> number != Topologies.COORDINATOR_GROUP && slowNodes.contains(node), nowMs);
     }
 
     RaftGroup<?, ?> getGroup() {
@@ -83,8 +83,7 @@ final class LocalReplica {
                         nowMs)
                 .ifPresent(successor -> {
                     LOG.info("Transferring the leadership of {} to {}", Topologies.describeGroup(number), successor);
-                    // In a commit, most nodes have some replica with a backlog.
-                    transfer = assigned != null && undoRunning
+                    transfer = transferPolicy.isUrgent(undoRunning, nowMs)
                             ? group.transferLeadershipUrgently(successor)
                             : group.transferLeadership(successor);
                     transfer.exceptionally(failure -> {

@@ -208,7 +208,11 @@ final class ReplicaReconciler {
             replicas.put(
                     group,
                     new LocalReplica(
-                            group, storage.start(group, topology.getShardsCount(), initialVoters), self, slowNodes));
+                            group,
+                            storage.start(group, topology.getShardsCount(), initialVoters),
+                            self,
+                            slowNodes,
+                            monotonicMs.getAsLong()));
         } catch (IOException | RuntimeException e) {
             LOG.error("Cannot start the replica of {}; retrying", Topologies.describeGroup(group), e);
         }

@@ -15,14 +15,25 @@ final class TransferPolicy {
     private static final long RETURN_INTERVAL_MS = 1_500;
 
     private static final long RETRY_DELAY_MS = 500;
+    private static final long STARTUP_MS = 60_000;
 
     private final Predicate<NodeAddress> isSlow;
+    private final long startedMs;
     private long returnDueMs = Long.MAX_VALUE;
     private boolean preferredWasSlow;
     private long retryDueMs = Long.MIN_VALUE;
 
-    TransferPolicy(Predicate<NodeAddress> isSlow) {
+    TransferPolicy(Predicate<NodeAddress> isSlow, long startedMs) {
         this.isSlow = isSlow;
+        this.startedMs = startedMs;
+    }
+
+    /**
+     * Returns whether a successor may have other replicas with a backlog, as most nodes do in a commit. After a restart of
+     * all nodes, such a backlog would make the hand-over time out.
+     */
+    boolean isUrgent(boolean undoRunning, long nowMs) {
+        return undoRunning && nowMs - startedMs >= STARTUP_MS;
     }
 
     void onFollowing() {

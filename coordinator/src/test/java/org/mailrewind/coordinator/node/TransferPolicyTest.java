@@ -20,7 +20,7 @@ class TransferPolicyTest {
     private static final int RETURN_RANK = 4;
 
     private final Set<NodeAddress> slowNodes = new HashSet<>();
-    private final TransferPolicy policy = new TransferPolicy(slowNodes::contains);
+    private final TransferPolicy policy = new TransferPolicy(slowNodes::contains, 0);
     private @Nullable NodeAddress assigned;
     private boolean undoRunning;
     private long nowMs;
@@ -30,6 +30,13 @@ class TransferPolicyTest {
         assigned = THIRD;
         undoRunning = true;
         assertThat(recordTransfers(SECOND, 1_000)).containsExactly(entry(0L, THIRD), entry(500L, THIRD));
+    }
+
+    @Test
+    void handOverIsUrgentOnlyDuringAnUndoAndNotAfterARestart() {
+        assertThat(policy.isUrgent(true, 59_000)).isFalse();
+        assertThat(policy.isUrgent(false, 60_000)).isFalse();
+        assertThat(policy.isUrgent(true, 60_000)).isTrue();
     }
 
     @Test

@@ -675,8 +675,6 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
     }
 
     private List<GroupStatus.Follower> describeFollowers(Leadership current, long lastIndex) {
-        long configurationIndex =
-                node.getLogManager().getConfiguration(lastIndex).getId().getIndex();
         return current.listFollowerAddresses().stream()
                 .map(peer -> new GroupStatus.Follower(
                         peer,
@@ -684,7 +682,7 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
                         current.getFollower(peer).silentTicks() * Ticks.TICK.toMillis(),
                         current.isStalled(peer),
                         context.electionTimeouts().hasStalledRecently(peer),
-                        current.getFollower(peer).lastLogIndex() >= configurationIndex))
+                        current.hasConfiguration(peer)))
                 .toList();
     }
 }

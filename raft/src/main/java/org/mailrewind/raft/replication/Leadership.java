@@ -127,8 +127,26 @@ public final class Leadership {
         }
     }
 
-    /** A critical disk is asked only for what lets this leader start to serve, or gain a voter with space. */
+    /** Returns whether the log of {@code peer} is known to reach the latest configuration. */
+    public boolean hasConfiguration(NodeAddress peer) {
+        return getFollower(peer).lastLogIndex()
+                >= node.getLogManager()
+                        .getConfiguration(node.getLastIndex())
+                        .getId()
+                        .getIndex();
+    }
+
+    /**
+     * A critical disk is asked only for what lets this leader start to serve, or gain a voter with space. A move ends only
+     * when every member has the new configuration, so one that lacks few entries is asked for those too.
+     */
     private boolean requiresEntriesOn(NodeAddress peer) {
+        FollowerState follower = getFollower(peer);
+        if (follower.diskLow()
+                && follower.lagEntries() <= MembershipPlanner.MAX_PROMOTION_LAG_ENTRIES
+                && !hasConfiguration(peer)) {
+            return true;
+        }
         if (!quorumPressure.exceeds(DiskPressure.LOW)) {
             return false;
         }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -175,5 +176,8 @@ class LeaderProgressTest {
             var _ = current.group.changeReplicas(members);
             return current.group.getStatus().voters().equals(members);
         });
+        waitUntil(
+                "the configuration on the full disk",
+                () -> Set.copyOf(full.group.getStatus().voters()).equals(Set.copyOf(members)));
     }
 }

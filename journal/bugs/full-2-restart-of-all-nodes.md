@@ -1,0 +1,28 @@
+# full-2: after a crash of all nodes, some shards were stopped for a minute
+
+Found by an independent tester (a model), on 40 nodes. The last shard served 36 s after the last process had started.
+
+**Cause.** The databases have no write-ahead log of their own, so each replica applies again all that it had not flushed, which can be most of
+`storage.log_size`. Three nodes with 24 replicas each reproduced it. Thread dumps showed:
+
+- The replicas opened one after another, in competition with those that were already applying.
+- None applied anything before its election, which needs all three voters. A node that had started early stood idle.
+- Then 22 replicas of a node applied at once, for 46 core-seconds, although clients wait only for its 8 leaders.
+- The recovery fence lets only the longest log win, which may be on the node that started last.
+
+**Fix.** Eight replicas open at a time. Each applies its log at once, up to the last entry that it had applied before the crash. Followers pause while a
+leader on their node still applies, and such a leader hands over to a peer that has finished.
+
+| Three nodes on four cores of a shared machine, a cold page cache, 1 million verbs | Processes started, s | Half of the groups serve, s | All, s | Terms of 25 groups |
+| --- | --- | --- | --- | --- |
+| Before, two runs | 7 | 55 and 50 | 76 and 73 | 29 and 34 |
+| After, one run, without the hand-over | 8 | 40 | 52 | 25 |
+
+The compiler took 15 core-seconds per node, so these few cores understate the gain. The full size has not been measured.
+
+**Wrong guesses.** Ranking candidates by their backlog would change nothing, because of the fence. The library refuses a transfer until the leader has applied its
+own first entry, so the earlier hand-overs of a leader that does not serve yet can never have worked. Such a leader now tells its successor to campaign.
+
+**Cost.** Followers catch up later, and so do their returns to the preferred leader. A smaller `storage.log_size` still shortens the restart in proportion.
+
+**Test.** `StartupBacklogTest`.
