@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
@@ -28,7 +29,7 @@ class SkippedMailboxTest extends UndoFixture {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"RELEASE_0_2", "RELEASE_0_3"})
+    @EnumSource(names = {"RELEASE_0_2", "RELEASE_0_3", "RELEASE_0_5"})
     void followerDoesNotCutOverASkippedMailbox(FeatureLevel level) {
         featureLevel = level;
         List<String> addresses = createMailboxes();
@@ -40,6 +41,27 @@ class SkippedMailboxTest extends UndoFixture {
 
         assertThat(progress.getTotals().getChanges()).isZero();
         assertThat(addresses).allMatch(address -> readMailbox(address, StoredMailbox::getLastCutover) == 0);
+    }
+
+    @Test
+    void commitBelowTheLatestLevelUsesNoFollower() {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        List<String> addresses = createMailboxes();
+        replayUndo(createFilterRepair("discard;"));
+        assertThat(engine.followerTaskCount.getAndSet(0)).isPositive();
+
+        directive.setStep(UndoStep.UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1);
+        // The leader has offered its first tasks once it reports the listed mailboxes.
+        while (call(ControlRequest.newBuilder().setDirectUndo(directive))
+                        .getUndoProgress()
+                        .getMailboxesTotal()
+                == 0) {
+            assertThat(Thread.interrupted()).as("timeout").isFalse();
+        }
+
+        assertThat(engine.followerTaskCount).hasValue(0);
+        featureLevel = FeatureLevel.LATEST;
+        assertThat(runStep(UndoStep.UNDO_STEP_COMMIT).getTotals().getChanges()).isEqualTo(addresses.size());
     }
 
     @Test

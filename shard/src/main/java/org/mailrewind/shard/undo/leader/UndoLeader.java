@@ -260,9 +260,11 @@ final class UndoLeader {
                 ShardPlan plan = session.getPlan();
                 // Only a leader builds the text index, so a follower would read every body.
                 boolean isIndexed = view.hasTextIndexAfter(plan.getStartPosition()) && plan.usesTextIndex();
-                // Release 0.1.0 would report a task as completed without seeing its mailboxes.
+                // Release 0.1.0 would report a task as completed without seeing its mailboxes, and a follower of any
+                // earlier release would build cutovers under its own rules.
+                FeatureLevel minLevel = step.isCommit() ? FeatureLevel.LATEST : FeatureLevel.RELEASE_0_2;
                 List<NodeAddress> followers =
-                        view.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2) ? shard.listFollowers() : List.of();
+                        view.getFeatureLevel().isAtLeast(minLevel) ? shard.listFollowers() : List.of();
                 return () -> new StepDriver(step, ledger, followers, !isIndexed);
             }
         }
