@@ -62,11 +62,11 @@ final class CutoverSequencer {
     }
 
     private void logParts(List<CutoverPart> parts) {
-        pendingCommandCount++;
+        int pendingCount = ++pendingCommandCount;
         long startNanos = step.resources().pacer().getNanos();
         step.logCommand(
                 CutoverApplier.createCommand(step.state().getRepair().getUndo(), parts),
-                outcomes -> endCommand(parts, outcomes, startNanos),
+                outcomes -> endCommand(parts, outcomes, startNanos, pendingCount),
                 failure -> failCommand(parts, failure));
     }
 
@@ -97,10 +97,12 @@ final class CutoverSequencer {
         return parts;
     }
 
-    private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes, long startNanos) {
+    private void endCommand(List<CutoverPart> parts, List<CutoverOutcome> outcomes, long startNanos, int pendingCount) {
         pendingCommandCount--;
         window.onCommandApplied(
-                step.resources().pacer().getNanos() - startNanos, step.shard().hasRecentLongBatch());
+                step.resources().pacer().getNanos() - startNanos,
+                pendingCount,
+                step.shard().hasRecentLongBatch());
         for (int index = 0; index < parts.size(); index++) {
             listener.accept(new MailboxId(parts.get(index).getMailbox()), outcomes.get(index));
         }

@@ -2,6 +2,8 @@ package org.mailrewind.shard.undo.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -10,9 +12,8 @@ class CommandWindowTest {
 
     @Test
     void windowFollowsTheRoundTrip() {
-        assertThat(applyCommands(1, false)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
-        assertThat(applyCommands(20, false)).isEqualTo(5);
         assertThat(applyCommands(500, false)).isEqualTo(CommandWindow.MAX_COMMAND_COUNT);
+        assertThat(applyCommands(20, false)).isEqualTo(5);
         assertThat(applyCommands(1, false)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
     }
 
@@ -23,9 +24,24 @@ class CommandWindowTest {
         assertThat(applyCommands(500, true)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
     }
 
+    @Test
+    void saturatedLinkKeepsTheWindowSmall() {
+        Deque<Integer> pendingCounts = new ArrayDeque<>();
+        for (int count = 0; count < 200; count++) {
+            while (pendingCounts.size() < window.getCommandCount()) {
+                pendingCounts.add(pendingCounts.size() + 1);
+            }
+            int pendingCount = pendingCounts.remove();
+            window.onCommandApplied(TimeUnit.MILLISECONDS.toNanos(120L * pendingCount), pendingCount, false);
+
+            assertThat(window.getCommandCount()).isLessThanOrEqualTo(3);
+        }
+    }
+
     private int applyCommands(long roundTripMs, boolean isApplyDelayed) {
-        for (int count = 0; count < CommandWindow.MAX_COMMAND_COUNT; count++) {
-            window.onCommandApplied(TimeUnit.MILLISECONDS.toNanos(roundTripMs), isApplyDelayed);
+        for (int count = 0; count < 4 * CommandWindow.MAX_COMMAND_COUNT; count++) {
+            window.onCommandApplied(
+                    TimeUnit.MILLISECONDS.toNanos(roundTripMs), window.getCommandCount(), isApplyDelayed);
         }
         return window.getCommandCount();
     }
