@@ -38,6 +38,7 @@ final class StepDriver {
     private final CutoverSequencer sequencer;
     private final RemoteStages remoteStages;
     private final long totalCount;
+    private final Set<MailboxId> conflictedIds = new HashSet<>();
     private final Set<MailboxId> idsWithRefusedWrites = new HashSet<>();
     private boolean paused;
 
@@ -190,13 +191,22 @@ final class StepDriver {
                     queueWithPriority(id);
                 }
             }
-            case CONFLICT -> holdWrites(id);
+            case CONFLICT -> onConflict(id);
+        }
+    }
+
+    /** A hold costs two log entries, as much as ten cutovers, so a small cutover is first repeated in an ordinary task. */
+    private void onConflict(MailboxId id) {
+        step.resources().cutoverConflicts().increment();
+        if (remoteStages.isRemote(id) || step.cache().isLongRunning(id) || !conflictedIds.add(id)) {
+            holdWrites(id);
+        } else {
+            table.setStatus(id, new MailboxStatus.Queued(getInitialQueue(id)));
         }
     }
 
     private void holdWrites(MailboxId id) {
         table.setStatus(id, new MailboxStatus.WritesHeld());
-        step.resources().cutoverConflicts().increment();
         step.events()
                 .awaitWithRetries(
                         () -> buildWithWritesHeld(id),
