@@ -53,6 +53,10 @@ Nice 7 was faster here, probably because other programs used the same cores and 
 
 The target is then 95%, because a cgroup's quota stops all threads alike.
 
+**What remains.** The controller is a Java thread, so it stops at a safepoint too. Six busy loops were started again and again on the node's three cores, while its workers had the policy.
+In the node's own scheduling group, one of 26 starts met a safepoint, which then lasted until the loops stopped after 0.4 s. In other groups, with a forced safepoint every 60 ms, the longest wait
+in 7 starts was 57 ms. So the systemd unit asks for a group of its own.
+
 ## The cores were still idle
 
 On five separate machines, that version left 0.9 to 1.4 cores of an unfinished node idle, while 2.5 workers waited for one. The waiting is no fault: with a worker on each core, one waits whenever a
