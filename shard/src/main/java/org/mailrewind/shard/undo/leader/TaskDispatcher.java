@@ -60,11 +60,11 @@ final class TaskDispatcher {
     /** The cost of a mailbox whose replay no replica keeps, relative to one with a kept replay. */
     private static final int UNCACHED_WORK = 4;
 
-    /** A task starts no mailbox after 100 ms, so a later one has a starved worker or a long mailbox. */
-    private static final long LATE_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** Replaying again does not shorten a queue that ends sooner. */
-    private static final long MIN_STOLEN_QUEUE_MS = 300;
+    /**
+     * Work is repeated only if its task is older than this, or its queue longer. A task starts no mailbox after 100 ms, so an
+     * older one has a starved worker or a long mailbox.
+     */
+    private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A failure takes a follower's queue from it. An idle leader does not wait that long, because it repeats late tasks. */
     private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(10);
@@ -82,6 +82,9 @@ final class TaskDispatcher {
 
         final RateMeter meter;
         int taskCount;
+
+        /** The duration of its last completed attempt. If all replicas are starved, repeating work gains nothing. */
+        long lastAttemptNanos;
 
         /** For a follower: grows with each completed task, and falls to the number of accepted ones. */
         int maxTaskCount = 1;
@@ -232,11 +235,12 @@ final class TaskDispatcher {
         List<Replica> replicas = new ArrayList<>(followers);
         replicas.addFirst(local);
         long nowNanos = getNanos();
+        long minGainNanos = Math.max(MIN_GAIN_NANOS, 2 * idle.lastAttemptNanos);
         for (Replica other : replicas) {
             int queuedCount = table.countQueued(other.queue);
             boolean isDeclining = isLocal(idle) && (!other.hasListedCache || other.declineCount > 0);
-            if (queuedCount > 0
-                    && (isDeclining || other.meter.estimateMs(queuedCount, nowNanos) > MIN_STOLEN_QUEUE_MS)) {
+            long queueNanos = TimeUnit.MILLISECONDS.toNanos(other.meter.estimateMs(queuedCount, nowNanos));
+            if (queuedCount > 0 && (isDeclining || queueNanos > minGainNanos)) {
                 return takeLast(other.queue, idle);
             }
         }
@@ -244,7 +248,7 @@ final class TaskDispatcher {
             if (task.isRepeatable
                     && task.attemptCount == 1
                     && !task.firstReplica.equals(idle)
-                    && nowNanos - task.startNanos > LATE_TASK_NANOS) {
+                    && nowNanos - task.startNanos > minGainNanos) {
                 return task;
             }
         }
@@ -286,7 +290,11 @@ final class TaskDispatcher {
                     }
                 },
                 step.resources().threads().workers());
-        step.events().await(attempt, result -> endAttempt(task, local, result));
+        long attemptStartNanos = getNanos();
+        step.events().await(attempt, result -> {
+            local.lastAttemptNanos = getNanos() - attemptStartNanos;
+            endAttempt(task, local, result);
+        });
     }
 
     private void startFollowerAttempt(Replica follower, Task task) {
@@ -297,19 +305,24 @@ final class TaskDispatcher {
             request.setRemainingMs(backlog.estimateRemainingMs());
         }
         task.ids.forEach(id -> request.addMailboxes(id.value()));
+        long attemptStartNanos = getNanos();
         step.events()
-                .await(callFollower(follower, request), result -> onFollowerResult(follower, task, result), failure -> {
-                    endAttempt(task, follower, BatchResult.EMPTY);
-                    suspendFollower(follower, failure);
-                });
+                .await(
+                        callFollower(follower, request),
+                        result -> onFollowerResult(follower, task, result, getNanos() - attemptStartNanos),
+                        failure -> {
+                            endAttempt(task, follower, BatchResult.EMPTY);
+                            suspendFollower(follower, failure);
+                        });
     }
 
     private CompletableFuture<FollowerResult> callFollower(Replica follower, FollowerTask.Builder request) {
         return step.callFollower(getAddress(follower), request, FOLLOWER_TIMEOUT);
     }
 
-    private void onFollowerResult(Replica follower, Task task, FollowerResult result) {
+    private void onFollowerResult(Replica follower, Task task, FollowerResult result, long durationNanos) {
         if (result.getCompleted()) {
+            follower.lastAttemptNanos = durationNanos;
             int maxTaskCount = step.isCommit()
                     ? MAX_COMMIT_TASK_COUNT_PER_FOLLOWER
                     : step.resources().options().workerCount();
