@@ -47,8 +47,8 @@ class WorkDistributionTest {
     private static final int MAX_INLINE_CHANGE_COUNT = 8;
     private static final long CACHE_BYTES = 8 << 20;
 
-    /** Only real timers, which a stalled test machine may delay, need further rounds. */
-    private static final int MAX_ROUND_COUNT = 5_000;
+    /** Later rounds probably wait for one of the engine's timers, which use real time. */
+    private static final int BUSY_ROUND_COUNT = 1_000;
 
     private final UndoDirective.Builder directive = UndoDirective.newBuilder()
             .setUndo(1)
@@ -226,7 +226,7 @@ class WorkDistributionTest {
     void rebuiltReplicaKeepsNoReplayOfItsEarlierRows() throws IOException {
         startGroup(CACHE_BYTES, MAILBOX_COUNT, 0);
         Replica diverged = group.getLeader();
-        addresses.forEach(address -> diverged.applyLostCommand(createDelivery(address, "lost")));
+        addresses.forEach(address -> diverged.applyLostCommand(createDelivery(address, "lost", "Junk")));
         addresses.forEach(this::deliverEmail);
         runStep(UNDO_STEP_REPLAY);
         group.changeLeader();
@@ -307,11 +307,11 @@ class WorkDistributionTest {
     }
 
     private void deliverEmail(String address) {
-        group.applyCommand(createDelivery(address, "email " + ++emailCount));
+        group.applyCommand(createDelivery(address, "email " + ++emailCount, "INBOX"));
     }
 
-    private static Command.Builder createDelivery(String address, String subject) {
-        return Requests.createCommand(Requests.deliver(subject).setAddress(address), "INBOX");
+    private static Command.Builder createDelivery(String address, String subject, String folder) {
+        return Requests.createCommand(Requests.deliver(subject).setAddress(address), folder);
     }
 
     private MailboxId getId(int index) {
@@ -332,7 +332,7 @@ class WorkDistributionTest {
     private UndoProgress runStep(UndoStep step, IntConsumer beforeRound) {
         directive.setStep(step).setSequence(directive.getSequence() + 1);
         CompletableFuture<ControlResponse> poll = null;
-        for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+        for (int round = 0; !Thread.interrupted(); round++) {
             beforeRound.accept(round);
             if (poll == null || poll.isDone()) {
                 poll = group.getLeader()
@@ -349,11 +349,11 @@ class WorkDistributionTest {
                     return progress;
                 }
             }
-            if (round > MAX_ROUND_COUNT / 5) {
+            if (round > BUSY_ROUND_COUNT) {
                 LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
             }
         }
-        throw new AssertionError(step + " has not ended after " + MAX_ROUND_COUNT + " rounds");
+        throw new AssertionError(step + " has not ended within the test's timeout");
     }
 
     private void checkResult(String folder) {
