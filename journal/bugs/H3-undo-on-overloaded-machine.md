@@ -25,3 +25,13 @@ no mail is at risk.
 
 Seeds 22 and 4001 met it when three clusters and a build shared 8 cores. In seed 22 the slow-node detector marked whichever node led the busiest shard,
 because that work made it an outlier. The shard changed its leader 13 times in 2 minutes. Not tried: keeping a leadership whose last move made its new node slow too.
+
+## In 0.5.0
+
+**Changes of leader no longer discard work** ([design](../design/undo-work-distribution.md)). The guess above was wrong: nothing has to be in
+the log. The replica that has a replay keeps it, finishes it after it has lost the leadership, and goes on building its stage as a follower.
+`WorkDistributionTest` shows it: without the fix, its steps never end under short leaderships. It costs an earlier leader's memory until the commit ends.
+
+**The script still fails,** now for lack of processor time alone. Sampled for 20 s in its replay, on a shared machine, each node got 1.5 s of the
+processor. The compilers, heartbeats and probes took nearly all of that, and the busiest undo worker 47 ms. The undo needs seconds. Even five
+times that share, which normal priority would give, is too little for 2 minutes.

@@ -210,6 +210,24 @@ class WorkDistributionTest {
     }
 
     @Test
+    void noReplicaCutsOverASkippedMailboxFromItsReplay() throws IOException {
+        startGroup(CACHE_BYTES, MAILBOX_COUNT, 1);
+        runStep(UNDO_STEP_REPLAY);
+        assertThat(group.replicas).allMatch(replica -> replica.countReplayedVerbs() > 0);
+        group.changeLeader();
+        directive.addAllSkippedAddresses(addresses);
+
+        UndoProgress progress = runStep(UNDO_STEP_COMMIT, round -> changeLeaderIf(round % 20 == 19));
+
+        assertThat(progress.getTotals().getChanges()).isZero();
+        assertThat(IntStream.range(0, MAILBOX_COUNT))
+                .allMatch(index -> group.getLeader()
+                                .read(view -> view.findMailbox(getId(index)).getLastCutover())
+                        == 0);
+        checkCachesAreEmpty();
+    }
+
+    @Test
     void abortFreesTheReplaysOfAllReplicas() throws IOException {
         startGroup(CACHE_BYTES, MAILBOX_COUNT, 1);
         runStep(UNDO_STEP_REPLAY);
