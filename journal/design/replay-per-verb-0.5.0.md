@@ -15,7 +15,7 @@ A node's profile had the benchmark's shape: filter 23%, families 23%, descriptio
 No stage was peculiar to a cluster. The benchmark itself took 1.3 to 2.2 µs on a busy host, with 766,000 verbs in ten segments and `--passes 50`. Its 0.82
 came from 149,000 verbs. I attribute the rest to cores and caches that are shared, which I could not measure directly.
 
-Of the suspected regression since 0.4.0 I found one cause: each mailbox read its own horizon from RocksDB, 4% of both profiles. The metering in Sieve
+Of the suspected regression since 0.4.0 I found one cause: each mailbox read its own horizon from RocksDB, 4% of both profiles. Counting steps in Sieve
 is a null check for a site filter. Release 0.4.0 itself was not timed again.
 
 ## Changes
@@ -62,7 +62,8 @@ On the five nodes such a replay took 30 to 42 core-seconds instead of 19.6. By i
 | 9% | Reading the layout entries and the earlier cutover | They come from the segment. |
 | 13% | Families | A cutover is one more step in the trie. |
 
-These three were checked for equal results, and not timed by themselves.
+On the benchmark's shard, after a committed undo and with the faulty filter as the repair, all changes together took a verb from 2,184; 2,321; 2,340 ns
+to 835; 905; 898, with equal checksums. These three were not timed by themselves.
 
 **One result changes.** If a header row is damaged after its segment was built, a header filter now decides on the intact copy, and may discard the email.
 Before, the email was kept with the reason `damaged`.
@@ -88,6 +89,6 @@ Building from the rows is about 6% dearer. Merges no longer copy and compress th
 
 ## What stands in the way of 0.6 µs
 
-At 0.55 of 1.55 µs, a node should need about 0.85; that is an extrapolation. The profile is flat again: the one remaining test 15%, of which half is the
-evaluator's set-up; descriptions 10%, mostly decompressing three columns for one delivery in eight; outlines 12%; totals 8%; heads and accounts 8%.
+At 0.55 of 1.55 µs, a node should need about 0.85; that is an extrapolation. The profile is flat again: the one remaining test 20%, of which the search with its field is a quarter;
+families 16%; outlines 13%; descriptions 12%, mostly reading three columns for one delivery in eight; totals 9%; heads 7%.
 A rewritten script spends 62% on its 20 columns and their tests. A body filter spends 63% on bodies that the text index cannot decide.
