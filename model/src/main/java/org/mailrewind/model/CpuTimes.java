@@ -14,13 +14,16 @@ import java.util.regex.Pattern;
  * The times of the CPUs on which this process may run, since an arbitrary instant.
  *
  * @param stolenNanos the time for which a hypervisor has withheld them
+ * @param niceNanos the part of {@code busyNanos} that threads of a low priority have spent in user mode
  */
-public record CpuTimes(int cpuCount, long busyNanos, long idleNanos, long diskWaitNanos, long stolenNanos) {
+public record CpuTimes(
+        int cpuCount, long busyNanos, long idleNanos, long diskWaitNanos, long stolenNanos, long niceNanos) {
     private static final Pattern AFFINITY = Pattern.compile("Cpus_allowed:\\s*([0-9a-f,]+)");
 
     /** The CPU's number, and its user, nice, system, idle, iowait, irq, softirq and steal time. */
     private static final Pattern CPU_LINE = Pattern.compile("cpu(\\d+)" + " (\\d+)".repeat(8));
 
+    private static final int NICE_GROUP = 3;
     private static final int IDLE_GROUP = 5;
     private static final int IOWAIT_GROUP = 6;
     private static final int STEAL_GROUP = 9;
@@ -63,6 +66,11 @@ public record CpuTimes(int cpuCount, long busyNanos, long idleNanos, long diskWa
         long diskWaitNanos = nanosByGroup[IOWAIT_GROUP];
         long stolenNanos = nanosByGroup[STEAL_GROUP];
         return Optional.of(new CpuTimes(
-                cpuCount, totalNanos - idleNanos - diskWaitNanos - stolenNanos, idleNanos, diskWaitNanos, stolenNanos));
+                cpuCount,
+                totalNanos - idleNanos - diskWaitNanos - stolenNanos,
+                idleNanos,
+                diskWaitNanos,
+                stolenNanos,
+                nanosByGroup[NICE_GROUP]));
     }
 }

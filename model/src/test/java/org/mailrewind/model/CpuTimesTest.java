@@ -17,7 +17,7 @@ class CpuTimesTest {
                 "cpu32 1 0 0 10 0 0 0 1 0 0",
                 "ctxt 99");
         assertThat(CpuTimes.parse("Name:\tjava\nCpus_allowed:\t01,00000002\n", statistics))
-                .contains(new CpuTimes(2, 160_000_000, 500_000_000, 500_000_000, 80_000_000));
+                .contains(new CpuTimes(2, 160_000_000, 500_000_000, 500_000_000, 80_000_000, 20_000_000));
     }
 
     @Test

@@ -46,12 +46,14 @@ final class SpareCoreMeter {
 
     private static double computeSpareCores(Counters start, Counters end) {
         double durationNanos = (double) Math.max(1, end.monotonicNanos() - start.monotonicNanos());
+        // Background work pauses for an undo.
+        double niceCores = (end.machine().niceNanos() - start.machine().niceNanos()) / durationNanos;
         double idleCores = (sumUnusedNanos(end.machine()) - sumUnusedNanos(start.machine())) / durationNanos;
         double busyCores = (end.machine().busyNanos() - start.machine().busyNanos()) / durationNanos;
         double stolenCores = (end.machine().stolenNanos() - start.machine().stolenNanos()) / durationNanos;
         double unusedCores = end.coreCount() - (end.processCpuNanos() - start.processCpuNanos()) / durationNanos;
         // A hypervisor would take the same share of further work. The added core damps that share on an idle machine.
         double grantedShare = (busyCores + 1) / (busyCores + 1 + stolenCores);
-        return Math.max(0, Math.min(idleCores * grantedShare, unusedCores));
+        return Math.max(0, Math.min(idleCores * grantedShare, unusedCores)) + niceCores;
     }
 }

@@ -79,7 +79,7 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
 
     @Test
     void diskWaitsAreForeignAndStealTimeIsNot() {
-        assertThat(new CpuUsage(new CpuTimes(CPU_COUNT, 700, 1000, 30, 2000), 500).getForeignNanos())
+        assertThat(new CpuUsage(new CpuTimes(CPU_COUNT, 700, 1000, 30, 2000, 0), 500).getForeignNanos())
                 .isEqualTo(230);
     }
 
@@ -97,7 +97,7 @@ class IdlePolicyControllerTest implements IdlePolicyController.Worker {
     }
 
     private Optional<CpuUsage> readUsage() {
-        CpuTimes machine = new CpuTimes(CPU_COUNT, foreignNanos + workerNanos, idleNanos, 0, 0);
+        CpuTimes machine = new CpuTimes(CPU_COUNT, foreignNanos + workerNanos, idleNanos, 0, 0, 0);
         return isUsageUnreadable ? Optional.empty() : Optional.of(new CpuUsage(machine, workerNanos));
     }
 
