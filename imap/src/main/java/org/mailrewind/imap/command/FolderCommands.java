@@ -1,8 +1,10 @@
 package org.mailrewind.imap.command;
 
 import java.text.Normalizer;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CreateFolderRequest;
 import org.mailrewind.client.proto.DeleteFolderRequest;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.RenameFolderRequest;
@@ -29,14 +31,23 @@ final class FolderCommands {
     }
 
     static Command parseDelete(CommandReader reader) {
-        DeleteFolderRequest.Builder request = DeleteFolderRequest.newBuilder().setName(readArgument(reader));
+        String name = readArgument(reader);
         return session -> {
-            MailboxResponse response;
-            do {
-                response =
-                        session.getMailbox().write(MailboxRequest.newBuilder().setDeleteFolder(request));
-                request.setFolderId(response.getFolderId());
-            } while (response.getResumeUid() != 0);
+            DeleteFolderRequest.Builder request = DeleteFolderRequest.newBuilder()
+                    .setName(name)
+                    .setSparesRepairedMail(!name.equals(session.getRefusedDeletion()));
+            session.setRefusedDeletion("");
+            try {
+                MailboxResponse response;
+                do {
+                    response = session.getMailbox()
+                            .write(MailboxRequest.newBuilder().setDeleteFolder(request));
+                    request.setFolderId(response.getFolderId()).clearSparesRepairedMail();
+                } while (response.getResumeUid() != 0);
+            } catch (RefusedException e) {
+                session.setRefusedDeletion(e.getCode() == FailureCode.FAILURE_CODE_NOT_PERMITTED ? name : "");
+                throw e;
+            }
             return "Done";
         };
     }

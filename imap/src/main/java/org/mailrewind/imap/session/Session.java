@@ -41,6 +41,9 @@ public final class Session {
     private @Nullable SelectedFolder selectedFolder;
     private boolean closing;
 
+    /** The folder of the latest DELETE if the shard did not permit it, or the empty string. */
+    private String refusedDeletion = "";
+
     public Session(Services services, Transport transport) {
         this.services = services;
         this.transport = transport;
@@ -70,6 +73,14 @@ public final class Session {
 
     public PendingMoves getPendingMoves() {
         return pendingMoves;
+    }
+
+    public String getRefusedDeletion() {
+        return refusedDeletion;
+    }
+
+    public void setRefusedDeletion(String folderName) {
+        refusedDeletion = folderName;
     }
 
     public String getCapabilities() {

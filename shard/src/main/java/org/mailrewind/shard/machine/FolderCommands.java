@@ -133,6 +133,9 @@ final class FolderCommands {
                     FailureCode.FAILURE_CODE_NO_SUCH_FOLDER, "another folder has taken the name during the deletion");
         }
         checkNotPermanent(folder.getName(), "deleted");
+        if (request.getSparesRepairedMail() && log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            checkNoRepairedMail(folder);
+        }
         Page page = Selector.selectPresent(
                 log.mailbox(), folder.getId(), UidSet.ALL.startingAt(findFirstUid(folder)), KeywordLimit.of(log));
         DeleteFolder.Builder delete =
@@ -143,6 +146,24 @@ final class FolderCommands {
                 .setResumeUid((int) page.resumeUid())
                 .setFolderId(log.isAtLevel3() && delete.getPartial() ? folder.getId() : 0)
                 .build();
+    }
+
+    /** The user may believe the folder to be empty. One page is examined, which bounds the time in the apply thread. */
+    private void checkNoRepairedMail(Folder folder) {
+        if (log.mailbox().getLastCutover() != 0
+                && Selector.selectPresent(
+                                log.mailbox(),
+                                folder.getId(),
+                                UidSet.ALL.startingAt(Math.max(1, folder.getFirstRecentUid())),
+                                KeywordLimit.of(log))
+                        .messages()
+                        .stream()
+                        .map(selected -> selected.message().guard())
+                        .anyMatch(guard -> guard != null && guard.homeFolderId() == folder.getId())) {
+            throw new RefusedException(
+                    FailureCode.FAILURE_CODE_NOT_PERMITTED,
+                    "a repair has put mail into this folder; open the folder, or repeat the command to delete that mail too");
+        }
     }
 
     /** A scan from UID 1 would step over the tombstones of all earlier pages, which makes a deletion quadratic. */

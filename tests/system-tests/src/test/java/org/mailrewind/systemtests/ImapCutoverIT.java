@@ -123,6 +123,20 @@ class ImapCutoverIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"NOOP", "SELECT Work"})
+    void deletionOfAFolderThatACutoverHasFilledNeedsARepetitionOrASelect(String command) throws Exception {
+        try (Transcript session = CLUSTER.openImap(address);
+                Transcript other = CLUSTER.openImap(address, 1)) {
+            session.runImap("CREATE Work");
+            CLUSTER.runUndo(point, "require [\"fileinto\", \"mailbox\"]; fileinto :create \"Work\";");
+
+            assertThat(session.exchangeImap("DELETE Work").getLast()).contains("NO [CANNOT]", "put mail into");
+            other.runImap(command);
+            (command.equals("NOOP") ? session : other).runImap("DELETE Work");
+        }
+    }
+
     /** More than 256 changes are staged, and reach a session as UID ranges instead of messages. */
     @Test
     void openSessionsFollowAStagedCutover() throws Exception {
