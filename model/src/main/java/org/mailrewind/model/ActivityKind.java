@@ -14,7 +14,7 @@ public enum ActivityKind {
     /** A mask with this many bits is too full to bound its sources. */
     private static final int SATURATED_BIT_COUNT = 48;
 
-    /** The hash of a Message-ID is odd, so the sources of verdicts can be confined to these bits. */
+    /** Below feature level 5, an email with a Message-ID could set only these bits. */
     private static final long ODD_BITS = 0xAAAA_AAAA_AAAA_AAAAL;
 
     @SuppressWarnings("EnumOrdinal")
@@ -32,8 +32,9 @@ public enum ActivityKind {
      */
     public long limitCount(long count, long sourceMask) {
         int bitCount = Long.bitCount(sourceMask);
+        int oddBitCount = Long.bitCount(sourceMask & ODD_BITS);
         boolean isSaturated = bitCount >= SATURATED_BIT_COUNT
-                || (isVerdict() && Long.bitCount(sourceMask & ODD_BITS) >= SATURATED_BIT_COUNT / 2);
+                || (isVerdict() && oddBitCount >= SATURATED_BIT_COUNT / 2 && bitCount - oddBitCount < oddBitCount / 3);
         return isSaturated ? count : Math.min(count, (isVerdict() ? 2L : 1L) * bitCount);
     }
 }

@@ -87,10 +87,11 @@ final class IncidentTest {
     }
 
     @Test
-    void busyDomainShowsItsTrueShares() {
+    void busyDomainShowsItsTrueSharesAlsoInRowsOfLevel4() {
         Fault fault = new Fault(subtractMinutes(2), Long.MAX_VALUE, 0.7, 0.02, 0);
 
         List<Incident> incidents = new SimulatedTraffic(1, 5000, fault)
+                .withOddHashes()
                 .findIncidents(List.of(new Cause.Filter(2, fault.startMs(), false)));
 
         assertThat(incidents.getFirst().changes())

@@ -27,6 +27,7 @@ final class SimulatedTraffic {
     private final SplittableRandom random;
     private final double peakEmailsPerMinute;
     private final Fault fault;
+    private long forcedHashBits;
     private long[] counts = new long[0];
     private long[] sourceMasks = new long[0];
 
@@ -34,6 +35,12 @@ final class SimulatedTraffic {
         this.random = new SplittableRandom(seed);
         this.peakEmailsPerMinute = peakEmailsPerMinute;
         this.fault = fault;
+    }
+
+    /** Imitates the rows of feature level 4. */
+    SimulatedTraffic withOddHashes() {
+        forcedHashBits = 1;
+        return this;
     }
 
     List<Incident> findIncidents(List<Cause.Filter> filters) {
@@ -115,9 +122,8 @@ final class SimulatedTraffic {
         }
     }
 
-    /** The hash of a Message-ID is odd. */
     private void addSource(ActivityKind kind, int eventCount, long sourceHash) {
         counts[kind.getIndex()] += eventCount;
-        sourceMasks[kind.getIndex()] |= 1L << ((kind.isVerdict() ? sourceHash | 1 : sourceHash) & 63);
+        sourceMasks[kind.getIndex()] |= 1L << ((kind.isVerdict() ? sourceHash | forcedHashBits : sourceHash) & 63);
     }
 }

@@ -15,9 +15,11 @@ import org.mailrewind.store.ActivityTable;
 record ActivityCounter(VerbLog log) {
     /** {@code messageIdHash} is zero for an email without a Message-ID. */
     void countDelivery(Deliver deliver, EmailId emailId, long messageIdHash) {
+        // The hash is always odd.
+        long sourceHash = isAtLevel5() ? messageIdHash >>> 1 : messageIdHash;
         countEvent(
                 classifyVerdict(deliver),
-                messageIdHash == 0 ? emailId.value() : messageIdHash,
+                messageIdHash == 0 ? emailId.value() : sourceHash,
                 new ActivityTable.Sample(log.mailbox().getId(), emailId));
     }
 
@@ -30,6 +32,10 @@ record ActivityCounter(VerbLog log) {
                     log.mailbox().getId().value(),
                     null);
         }
+    }
+
+    private boolean isAtLevel5() {
+        return log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
     }
 
     private void countEvent(ActivityKind kind, long sourceHash, ActivityTable.@Nullable Sample sample) {
@@ -53,8 +59,7 @@ record ActivityCounter(VerbLog log) {
             case FolderNames.JUNK -> ActivityKind.JUNK;
             // A missing folder stands for INBOX.
             default ->
-                deliver.getFoldersList().contains(folder)
-                                || !log.shard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                deliver.getFoldersList().contains(folder) || !isAtLevel5()
                         ? ActivityKind.OTHER_FOLDER
                         : ActivityKind.INBOX;
         };
