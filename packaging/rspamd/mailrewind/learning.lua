@@ -31,12 +31,14 @@ if bayes_learn.register_can_learn_guard then
   end)
 end
 
--- Searches the classifier sections for an `autolearn` that neither of the two hooks above controls.
+-- Searches the classifier sections for an `autolearn` that neither a hook above nor the operator's condition controls.
 local function has_uncontrolled_autolearning(section)
   local setting = section.autolearn
   if setting then
     local uses_lua_rule = type(setting) == 'table' and not setting[1] and not setting.multiclass
-    local has_guard = bayes_learn.register_can_learn_guard and tostring(section.learn_condition):find('can_learn')
+    local condition = tostring(section.learn_condition)
+    local has_guard = (bayes_learn.register_can_learn_guard and condition:find('can_learn'))
+      or condition:find('X-Mailrewind-Rescan', 1, true)
     return not uses_lua_rule and not has_guard
   end
   for _, value in pairs(section) do
