@@ -13,7 +13,11 @@ record PageToken(int shard, ByteString shardPage) {
 
     /** Reads the {@code page} parameter. Without it, the listing starts at the beginning. */
     static PageToken readFrom(Request request) {
-        Matcher matcher = FORMAT.matcher(request.findParameter("page").orElse("0."));
+        return parse(request.findParameter("page").orElse("0."));
+    }
+
+    static PageToken parse(String text) {
+        Matcher matcher = FORMAT.matcher(text);
         if (!matcher.matches()) {
             throw ApiException.invalid("the query parameter 'page' must be the next_page of an earlier response");
         }

@@ -2,8 +2,18 @@ package org.mailrewind.admin.routes;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Request;
@@ -21,9 +31,17 @@ final class UnchangedVerdicts {
     private static final List<String> REASONS =
             Arrays.stream(NoChangeReason.values()).map(NoChangeReason::getName).toList();
 
+    /** A page token lists the position of each unfinished shard. */
+    private static final String PAGE_SEPARATOR = "~";
+
+    /** A node usually leads this many shards, and its replays share one memory limit. */
+    private static final int SHARDS_PER_CALL = 8;
+
+    private static final int MAX_CALL_COUNT = 32;
+
     private UnchangedVerdicts() {}
 
-    /** A page is one call to one shard, which bounds the replay behind it, so any page may be empty. */
+    /** A page is one call to each of several shards, which bounds the replay behind it, so any page may be empty. */
     static ObjectNode listPage(Backend backend, Request request, Undo undo) {
         String reason = request.findParameter("reason").orElse("");
         if (!reason.isEmpty() && !REASONS.contains(reason)) {
@@ -31,24 +49,38 @@ final class UnchangedVerdicts {
         }
         ObjectNode result = Json.createObject().putNull("next_page");
         ArrayNode emails = result.putArray("unchanged");
-        PageToken page = PageToken.readFrom(request);
-        while (page.shard() < backend.getShardCount()
-                && !UndoDirectives.includesShard(undo, page.shard(), backend.getShardCount())) {
-            page = new PageToken(page.shard() + 1, page.shardPage());
-        }
-        if (page.shard() < backend.getShardCount()) {
+        Deque<PageToken> pages = request.findParameter("page")
+                .map(text -> Stream.of(text.split(PAGE_SEPARATOR, -1)).map(PageToken::parse))
+                .orElseGet(() -> IntStream.range(0, backend.getShardCount())
+                        .mapToObj(shard -> new PageToken(shard, ByteString.EMPTY)))
+                .filter(page -> page.shard() < backend.getShardCount()
+                        && UndoDirectives.includesShard(undo, page.shard(), backend.getShardCount()))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        int callCount = Math.clamp(backend.getShardCount() / SHARDS_PER_CALL, 1, MAX_CALL_COUNT);
+        Map<Integer, CompletableFuture<ControlResponse>> callsByShard = new LinkedHashMap<>();
+        while (!pages.isEmpty() && callsByShard.size() < callCount) {
+            PageToken page = pages.removeFirst();
             UndoRoutes.checkShardReplayed(undo, page.shard());
-            ControlResponse response = backend.callShard(
-                    page.shard(),
-                    ControlRequest.newBuilder()
-                            .setInspectUndo(InspectUndo.newBuilder()
-                                    .setUndo(undo.getId())
-                                    .setUnchangedReason(reason))
-                            .setPage(page.shardPage()));
-            response.getUndoMailbox().getUnchangedList().forEach(email -> emails.add(describeEmail(email)));
-            page = new PageToken(page.shard() + (response.getNextPage().isEmpty() ? 1 : 0), response.getNextPage());
+            ControlRequest.Builder inspection = ControlRequest.newBuilder()
+                    .setInspectUndo(
+                            InspectUndo.newBuilder().setUndo(undo.getId()).setUnchangedReason(reason))
+                    .setPage(page.shardPage());
+            callsByShard.computeIfAbsent(
+                    page.shard(), shard -> backend.startCall(shard, inspection, Backend.SHARD_TIMEOUT));
         }
-        return result.put("next_page", page.shard() < backend.getShardCount() ? page.format() : null);
+        List<PageToken> nextPages = new ArrayList<>();
+        callsByShard.forEach((shard, call) -> {
+            ControlResponse response = call.join();
+            response.getUndoMailbox().getUnchangedList().forEach(email -> emails.add(describeEmail(email)));
+            if (!response.getNextPage().isEmpty()) {
+                nextPages.add(new PageToken(shard, response.getNextPage()));
+            }
+        });
+        nextPages.addAll(pages);
+        return result.put(
+                "next_page",
+                Json.toNullIfEmpty(
+                        nextPages.stream().map(PageToken::format).collect(Collectors.joining(PAGE_SEPARATOR))));
     }
 
     static ObjectNode describeTotal(UnchangedTotal total) {

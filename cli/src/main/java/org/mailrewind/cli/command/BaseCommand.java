@@ -8,6 +8,7 @@ import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
@@ -25,6 +26,9 @@ import picocli.CommandLine.Spec;
 
 /** What commands share: the cluster that {@code --cluster} selects, and output that respects {@code --json}. */
 abstract class BaseCommand {
+    /** A listing that takes longer prints its rows as they arrive, although later ones may need wider columns. */
+    private static final Duration MAX_ALIGNMENT_DELAY = Duration.ofSeconds(1);
+
     @Spec
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     CommandSpec spec;
@@ -75,7 +79,13 @@ abstract class BaseCommand {
             printJsonPages(resource, field, output);
         } else {
             try (Table table = new Table(columns)) {
-                getClient().readPages(resource, field, table::addRows);
+                long startNanos = System.nanoTime();
+                getClient().readPages(resource, field, rows -> {
+                    table.addRows(rows);
+                    if (System.nanoTime() - startNanos > MAX_ALIGNMENT_DELAY.toNanos()) {
+                        table.flushRows(output);
+                    }
+                });
                 table.printRows(output);
             }
         }

@@ -57,11 +57,18 @@ public final class Table implements AutoCloseable {
         Files.write(file, text.toString().getBytes(UTF_8), StandardOpenOption.APPEND);
     }
 
-    public void printRows(PrintWriter output) throws IOException {
+    /** Prints the rows that wait. Later rows can widen the columns. */
+    public void flushRows(PrintWriter output) throws IOException {
         try (Stream<String> lines = Files.lines(file)) {
             lines.forEach(line ->
                     output.append(Text.alignColumns(List.of(List.of(line.split(CELL_SEPARATOR, -1))), widths)));
         }
+        Files.write(file, new byte[0]);
+        output.flush();
+    }
+
+    public void printRows(PrintWriter output) throws IOException {
+        flushRows(output);
         output.append(hasRows ? "" : Text.EMPTY_TABLE).flush();
     }
 
