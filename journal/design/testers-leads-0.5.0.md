@@ -13,7 +13,7 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 | --- | --- |
 | Model example "cancelled import of own mail, listed" | It keeps less than in 0.4.0, on purpose (rewind-2). |
 | `check_cancellation` | It allows an intruder's altered upload in Junk if a client fetched it. |
-| The invariants' exemption for revoked imports | It was widened after seed 60 failed. A second reader (a model) found it **wider than rule 13**: one revoked import exempts its whole family, which could hide the loss of a client's upload. It now exempts only the revoked messages. |
+| The invariants' exemption for revoked imports | It was widened after seed 60 failed. A second reader (a model) found it **wider than rule 13**: one revoked import exempts its whole family, which could hide the loss of a client's upload. It now exempts only the revoked messages, and 175,500 histories showed no loss. Seeds 12648 and 13297 break invariant 9, which has no such exemption: a move by `COPY` leaves a further copy in Trash or Junk. |
 | `UndoPropertyTest` | It does not bound a mailbox's horizon inside an undo's span. At seed -14 the horizon was 0 and the span began at 25, which is not explained. |
 | `LargeUndoIT` | It still repeats a refused write up to 15 times, as in 0.4.0. Earlier it allowed none. |
 | Four scripts of the retention budget | They do not check that a window shrank. |
@@ -22,8 +22,6 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 
 ## Undo and retention
 
-- Seen: a commit exits with 0 although the budget had reclaimed a deleted mailbox, which stays gone while `operation list` shows the deletion as cancelled.
-- Seen: a `DELETE` of a folder that was empty before a cutover removes the mail that the cutover put there, without a follow-up notice.
 - `MessageCommands.permitsDeletion` does not skip a forwarded `\Deleted` on a message that is already marked under that UID. The manual and `CycleModel` always skip it.
 - A stage that is requested within 1 s after a gap is shortened although it follows the gap.
 - `UndoPins.replaces` ignores `--rescan-if`, so a narrower rescan releases a hold.

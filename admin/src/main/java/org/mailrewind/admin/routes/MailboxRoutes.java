@@ -118,8 +118,7 @@ public record MailboxRoutes(Backend backend) {
                 .thenApply(response -> response.getAccountsList().stream().findFirst());
     }
 
-    private static CompletableFuture<ControlResponse> startAddressLookup(
-            Backend backend, String address, Duration timeout) {
+    static CompletableFuture<ControlResponse> startAddressLookup(Backend backend, String address, Duration timeout) {
         ControlRequest.Builder request = ControlRequest.newBuilder()
                 .setListAccounts(ListAccounts.newBuilder().setAddress(address));
         return backend.startCall(backend.findShard(address), request, timeout);

@@ -1,11 +1,18 @@
 package org.mailrewind.admin.routes;
 
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoScopes;
+import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.GetRetention;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.Operations;
@@ -38,6 +45,50 @@ final class RepairScopes {
                 throw createRefusal("undo " + Names.formatUndo(id) + " changed only mailboxes that are");
             }
         }
+    }
+
+    /**
+     * Refuses the cancellation of an operation on one mailbox whose own history no longer has it. The rewind point is checked
+     * only against the shard's horizon. A shard that does not answer within {@code timeout} passes.
+     */
+    static void checkOperationsRetained(Backend backend, Repair repair, Duration timeout) throws InterruptedException {
+        if (repair.getCancelledOperationsCount() == 0) {
+            return;
+        }
+        CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_OPERATIONS));
+        Map<Operation, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
+        repair.getCancelledOperationsList().stream()
+                .flatMap(id -> States.findOperation(state, id).stream())
+                .filter(operation -> !Operations.getMailboxAddress(operation).isEmpty()
+                        && operation.getError().isEmpty())
+                // An import's later mail can still be cancelled.
+                .filter(operation -> !operation.hasStartImport())
+                .forEach(operation -> checks.put(operation, startReclamationCheck(backend, operation, timeout)));
+        checks.forEach((operation, isReclaimed) -> {
+            if (isReclaimed.exceptionally(_ -> false).join()) {
+                throw new RefusedException(
+                        FailureCode.FAILURE_CODE_POINT_UNAVAILABLE,
+                        "operation " + Names.formatOperation(operation.getId())
+                                + " cannot be cancelled, because that part of the history of "
+                                + Operations.getMailboxAddress(operation) + " has been reclaimed");
+            }
+        });
+    }
+
+    private static CompletableFuture<Boolean> startReclamationCheck(
+            Backend backend, Operation operation, Duration timeout) {
+        String address = Operations.getMailboxAddress(operation);
+        ControlRequest.Builder retentionRequest = ControlRequest.newBuilder()
+                .setGetRetention(GetRetention.getDefaultInstance())
+                .setScope(UndoScope.newBuilder().addAddresses(address));
+        return backend.startCall(backend.findShard(address), retentionRequest, timeout)
+                .thenCombine(
+                        MailboxRoutes.startAddressLookup(backend, address, timeout),
+                        (retention, lookup) -> lookup.getHadMailbox()
+                                || retention.getRetention().getHorizonMs()
+                                        > Math.max(
+                                                operation.getCompletedMs(),
+                                                operation.getOrigin().getTimeMs()));
     }
 
     private static RefusedException createRefusal(String subject) {

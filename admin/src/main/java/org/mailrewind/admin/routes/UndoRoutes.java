@@ -136,6 +136,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
             if (!repair.hasFilterSource() && !repair.hasRescan()) {
                 RepairScopes.checkOverlap(backend, repair, getOpenUndo(state).getScope());
             }
+            RepairScopes.checkOperationsRetained(backend, repair, POINT_CHECK_TIMEOUT);
         });
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
@@ -258,6 +259,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 open.setScope(findImpliedScope(open).orElseThrow(() -> refusal));
                 checkRetained(open.getRewindPoint(), open.getScope());
             }
+            RepairScopes.checkOperationsRetained(backend, open.getRepair(), POINT_CHECK_TIMEOUT);
         });
         return backend.submit(request, Command.newBuilder().setOpenUndo(open));
     }

@@ -90,12 +90,17 @@ class UndoRetentionIT {
             user.runCommands("SELECT INBOX", "STORE 1 +FLAGS.SILENT \\Deleted", "EXPUNGE");
         }
         CLUSTER.run("alias", "add", "private-" + address, address);
-        admin.delete(Resource.of("mailboxes", address));
+        String deletionId = admin.delete(Resource.of("mailboxes", address))
+                .get("operation_id")
+                .asText();
         assertThatThrownBy(() -> admin.post(restores, Json.createObject())).hasMessageContaining("deleted");
         String passwdFile = CLUSTER.writeFile(address + ":{PLAIN}" + TestCluster.PASSWORD);
         waitUntil(
                 "the mailbox has expired",
                 () -> CLUSTER.execute("mailbox", "show", address).exitStatus() != 0);
+        assertThat(CLUSTER.execute("undo", "run", "--yes", "--to", "0s", "--cancel-operation", deletionId)
+                        .stderr())
+                .contains(address + " has been reclaimed");
         assertThat(CLUSTER.execute("mailbox", "create", "--passwd-file", passwdFile)
                         .stderr())
                 .contains("still has the alias private-" + address);
