@@ -180,7 +180,7 @@ paths:
                 since: {type: string}
                 until: {type: string}
                 into: {type: string, description: "Default: the folder that each message left"}
-                dry_run: {type: boolean, description: "Changes nothing, and answers with a DeletedMail without `messages`"}
+                dry_run: {type: boolean, description: "Changes nothing, and answers with a DeletedMail without `messages`, and with the `since` and `until` that repeat its selection"}
       responses: {"200": {$ref: "#/components/responses/Operation"}}
   /api/v1/mailboxes/{address}/imports:
     post:

@@ -122,6 +122,9 @@ public record DeliveryRoutes(Backend backend) {
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
         request.findParameter("until")
                 .ifPresent(text -> criteria.setUntilMs(Arguments.parseInclusiveEndMs("until", text, nowMs)));
+        if (criteria.getUntilMs() != 0 && criteria.getUntilMs() < criteria.getSinceMs()) {
+            throw ApiException.invalid("until must not precede since");
+        }
 
         request.reserveResponseMemory(limit * MEMORY_PER_DELIVERY_KEY);
         List<DeliveryKey> newest = findNewestDeliveries(criteria);

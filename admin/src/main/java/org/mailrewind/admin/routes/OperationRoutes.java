@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.AdminToken;
@@ -228,20 +230,25 @@ public record OperationRoutes(Backend backend) {
                 .orElse("")
                 .toLowerCase(Locale.ROOT)
                 .split("\\s+", -1));
+        Map<String, String> errorsByOperation = backend.query(createOperationQuery()).getOperationsList().stream()
+                .filter(operation -> !operation.getError().isEmpty())
+                .collect(Collectors.toMap(operation -> Names.formatOperation(operation.getId()), Operation::getError));
         List<ObjectNode> entries =
                 backend.query(Backend.createQuery(Subject.SUBJECT_AUDIT)).getAuditEntriesList().reversed().stream()
-                        .map(OperationRoutes::describeAuditEntry)
+                        .map(entry -> describeAuditEntry(entry, errorsByOperation))
                         .filter(entry -> words.stream().allMatch(word -> containsText(entry, word)))
                         .limit(limit)
                         .toList();
         return Json.createObject("entries", Json.toArray(entries, entry -> entry));
     }
 
-    private static ObjectNode describeAuditEntry(AuditEntry entry) {
+    /** An operation's entry begins with its id, and is logged before the operation runs. */
+    private static ObjectNode describeAuditEntry(AuditEntry entry, Map<String, String> errorsByOperation) {
+        String error = errorsByOperation.get(entry.getDetail().split(":", 2)[0]);
         return describeOrigin(entry.getOrigin())
                 .put("client_address", entry.getOrigin().getClientAddress())
                 .put("action", entry.getAction())
-                .put("detail", entry.getDetail());
+                .put("detail", error == null ? entry.getDetail() : entry.getDetail() + "; it has stopped: " + error);
     }
 
     private static boolean containsText(ObjectNode entry, String lowerCaseText) {

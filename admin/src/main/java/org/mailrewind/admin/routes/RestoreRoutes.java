@@ -3,6 +3,10 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import org.mailrewind.admin.http.ApiException;
@@ -30,6 +34,10 @@ public record RestoreRoutes(Backend backend) {
     /** Such a call has no pages, and reads the mailbox's whole history. */
     private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(1);
 
+    /** An end without a fraction would include its whole second. */
+    private static final DateTimeFormatter EXACT_TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
     public void register(Router router) {
         router.addQuery("/mailboxes/{address}/deleted", this::listDeletedMail);
         router.addAction("POST", "/mailboxes/{address}/restores", this::restoreMail);
@@ -50,7 +58,12 @@ public record RestoreRoutes(Backend backend) {
         RestoreRequest.Builder restore = parseSelection(request, fields::findText);
         fields.findText("into").map(FolderNames::validate).ifPresent(restore::setDestination);
         if (fields.getBoolean("dry_run", false)) {
-            return describeListing(restore, fetchListing(restore, 0)).put("dry_run", true);
+            // With these bounds, the restore omits what is removed while its operator reads the dry run.
+            long untilMs = restore.hasUntilMs() ? restore.getUntilMs() : backend.getTimeMs();
+            return describeListing(restore, fetchListing(restore, 0))
+                    .put("dry_run", true)
+                    .put("since", restore.getSinceMs() == 0 ? null : Names.formatTime(restore.getSinceMs()))
+                    .put("until", EXACT_TIME_FORMAT.format(Instant.ofEpochMilli(untilMs)));
         }
         backend.checkPrecondition(request, () -> MailboxRoutes.checkActiveMailbox(backend, restore.getAddress()));
         return new OperationRoutes(backend)

@@ -1,5 +1,6 @@
 // Tells the operator when the tab's draft and the cluster's repair are not the same.
 
+/** @import { Draft } from "./draft.js" */
 /** @import { Undo } from "./types.js" */
 import { renderLinkButton, renderNotice } from "./components.js";
 import { button, createRegion, div, span } from "./dom.js";
@@ -8,11 +9,11 @@ import {
   buildRewindRequest,
   discardDraft,
   discardNewDraft,
-  discardRevisingDraft,
   findNewDraft,
-  findOrphanedDraft,
   hasDifferentDraft,
   isRevisedElsewhere,
+  listOrphanedDrafts,
+  setRevisingDraft,
   updateDraft,
 } from "./draft.js";
 import { describeScope, formatTime } from "./format.js";
@@ -56,9 +57,10 @@ export function renderRevisionNotices(signal) {
 export function renderDraftNotices(onChange) {
   const undo = getOpenUndo();
   const newDraft = findNewDraft();
-  const hasOtherScope =
-    undo !== null && newDraft !== null && describeScope(buildRewindRequest(newDraft)) !== describeScope(undo);
-  const orphan = state.undo && findOrphanedDraft();
+  const isForOtherScope = (/** @type {Draft} */ draft) =>
+    undo !== null && describeScope(buildRewindRequest(draft)) !== describeScope(undo);
+  const hasOtherScope = newDraft !== null && isForOtherScope(newDraft);
+  const orphans = state.undo === undefined ? [] : listOrphanedDrafts();
   return [
     undo &&
       isRevisedElsewhere(undo) &&
@@ -77,7 +79,7 @@ export function renderDraftNotices(onChange) {
     undo &&
       newDraft &&
       renderChoiceNotice(
-        `This page shows the repair of undo ${undo.id}, which ${undo.actor} opened elsewhere. Your own draft returns when it ends.${hasOtherScope ? " It cannot be used for this undo, which has another scope." : ""}`,
+        `This page shows the repair of undo ${undo.id}, which ${undo.actor} opened. Your own draft returns when it ends.${hasOtherScope ? " It cannot be used for this undo, which has another scope." : ""}`,
         onChange,
         hasOtherScope
           ? {}
@@ -88,14 +90,19 @@ export function renderDraftNotices(onChange) {
               },
             },
       ),
-    orphan &&
-      renderChoiceNotice(`Undo ${orphan.undoId} ended without the draft that you had for it.`, onChange, {
-        "Restore my draft": () => {
-          discardRevisingDraft();
-          updateDraft(orphan.draft);
-        },
-        Dismiss: discardRevisingDraft,
-      }),
+    ...orphans.map(({ undoId, draft }) => {
+      const dismissDraft = () => setRevisingDraft(undoId, undefined);
+      const restoreDraft = () => {
+        dismissDraft();
+        updateDraft(draft);
+      };
+      const text = `Undo ${undoId} ended without the draft that you had for it.`;
+      return isForOtherScope(draft)
+        ? renderChoiceNotice(`${text} It is for another scope; select New undo to restore it.`, onChange, {
+            Dismiss: dismissDraft,
+          })
+        : renderChoiceNotice(text, onChange, { "Restore my draft": restoreDraft, Dismiss: dismissDraft });
+    }),
   ];
 }
 

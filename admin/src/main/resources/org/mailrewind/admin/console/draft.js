@@ -21,9 +21,9 @@ import { getOpenUndo, state } from "./monitor.js";
  */
 
 /**
- * `revisingDraft` belongs to one undo. `knownRevisions` has, by undo id, the last repair that the operator sent or acknowledged.
+ * By undo id, `revisingDrafts` has the draft, and `knownRevisions` the last repair that the operator sent or acknowledged.
  *
- * @typedef {{newDraft: Draft, revisingDraft: {undoId: string, draft: Draft},
+ * @typedef {{newDraft: Draft, revisingDrafts: Record<string, Draft | undefined>,
  *   knownRevisions: Record<string, number>,
  *   pendingRun: {previousUndoId: string | null, summary: string}}} StoredItems
  */
@@ -105,8 +105,20 @@ export function getDraft() {
   if (undo === null) {
     return findNewDraft() ?? EMPTY_DRAFT;
   }
-  const revising = readItem("revisingDraft");
-  return revising?.undoId === undo.id ? revising.draft : createDraft(undo);
+  return findRevisingDraft(undo.id) ?? createDraft(undo);
+}
+
+/** @param {string} undoId */
+function findRevisingDraft(undoId) {
+  return readItem("revisingDrafts")?.[undoId];
+}
+
+/**
+ * @param {string} undoId
+ * @param {Draft | undefined} draft undefined discards it
+ */
+export function setRevisingDraft(undoId, draft) {
+  writeItem("revisingDrafts", { ...readItem("revisingDrafts"), [undoId]: draft });
 }
 
 /** @param {Partial<Draft>} fields an open undo keeps its rewind point and scope */
@@ -117,7 +129,7 @@ export function updateDraft(fields) {
     writeItem("newDraft", draft);
   } else {
     const { to, mailboxes, domains } = createDraft(undo);
-    writeItem("revisingDraft", { undoId: undo.id, draft: { ...draft, to, mailboxes, domains } });
+    setRevisingDraft(undo.id, { ...draft, to, mailboxes, domains });
   }
 }
 
@@ -134,7 +146,12 @@ export function setRewindPoint(to) {
 
 /** Empties the draft of a new undo, or resets that of the open undo to its repair. */
 export function discardDraft() {
-  writeItem(getOpenUndo() ? "revisingDraft" : "newDraft", null);
+  const undo = getOpenUndo();
+  if (undo) {
+    setRevisingDraft(undo.id, undefined);
+  } else {
+    discardNewDraft();
+  }
 }
 
 /** Returns the draft of a new undo, also while another undo is open. */
@@ -146,16 +163,13 @@ export function discardNewDraft() {
   writeItem("newDraft", null);
 }
 
-/** Returns the draft of an undo that has ended with a different repair. */
-export function findOrphanedDraft() {
-  const revising = readItem("revisingDraft");
+/** Returns the drafts of the undos that have ended with a different repair. */
+export function listOrphanedDrafts() {
   const isOpen = (/** @type {string} */ id) =>
     id === state.undo?.id ? getOpenUndo() !== null : state.openUndoIds.includes(id);
-  return revising && !isOpen(revising.undoId) ? revising : null;
-}
-
-export function discardRevisingDraft() {
-  writeItem("revisingDraft", null);
+  return Object.entries(readItem("revisingDrafts") ?? {}).flatMap(([undoId, draft]) =>
+    draft && !isOpen(undoId) ? [{ undoId, draft }] : [],
+  );
 }
 
 /** Call it after every poll. It notes an undo's first revision, and drops the draft of one that ended as drafted. */
@@ -175,8 +189,8 @@ export function synchronizeDraft() {
     // Every revision of an undo that follows a known one is new to the operator.
     writeItem("knownRevisions", { ...known, [undo.id]: known ? 0 : undo.repair_revision });
   }
-  if (undo && findOrphanedDraft()?.undoId === undo.id && !hasDifferentDraft(undo)) {
-    discardRevisingDraft();
+  if (undo && getOpenUndo() === null && findRevisingDraft(undo.id) && !hasDifferentDraft(undo)) {
+    setRevisingDraft(undo.id, undefined);
   }
 }
 
@@ -202,7 +216,7 @@ function summarizeDraft(draft) {
  * @param {Undo} undo
  */
 export function recordSentRepair(undo) {
-  writeItem("revisingDraft", { undoId: undo.id, draft: createDraft(undo) });
+  setRevisingDraft(undo.id, createDraft(undo));
   acknowledgeRevision(undo);
 }
 
@@ -218,10 +232,10 @@ export function isRevisedElsewhere(undo) {
 
 /** @param {Undo} undo */
 export function hasDifferentDraft(undo) {
-  const revising = readItem("revisingDraft");
+  const draft = findRevisingDraft(undo.id);
   return (
-    revising?.undoId === undo.id &&
-    JSON.stringify(buildRepairRequest(revising.draft)) !== JSON.stringify(buildRepairRequest(createDraft(undo)))
+    draft !== undefined &&
+    JSON.stringify(buildRepairRequest(draft)) !== JSON.stringify(buildRepairRequest(createDraft(undo)))
   );
 }
 

@@ -6,6 +6,7 @@ import { createLoader, renderCard, renderTable } from "./components.js";
 import { button, code, div, p, strong } from "./dom.js";
 import { formatExactUntil, setRewindPoint, updateDraft } from "./draft.js";
 import { formatTime } from "./format.js";
+import { NEW_UNDO, getOpenUndo, selectUndo } from "./monitor.js";
 
 const SURVEY_TIMEOUT_MS = 60_000;
 
@@ -18,7 +19,10 @@ function formatLevel(change, value) {
 }
 
 /** @param {Incident} incident */
-function prepareRepair(incident) {
+async function prepareRepair(incident) {
+  if (getOpenUndo()) {
+    await selectUndo(NEW_UNDO);
+  }
   setRewindPoint(incident.to);
   updateDraft({ until: formatExactUntil(incident.until) });
   if (incident.command.includes("--rescan")) {

@@ -74,6 +74,8 @@ function showSignIn(errorMessage) {
 
 function signOut() {
   sessionStorage.clear();
+  // The fragment can hold a search, with a user's address.
+  history.replaceState(null, "", location.pathname);
   location.reload();
 }
 

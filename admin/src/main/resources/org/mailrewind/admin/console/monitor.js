@@ -34,8 +34,6 @@ export const state = {
 const changes = new EventTarget();
 /** Counts completed actions, so that a poll that started before one cannot overwrite its result. */
 let actionCount = 0;
-/** @type {Map<string, string | undefined>} */
-const committedIdsByAbortedId = new Map();
 /** @type {string | undefined} */
 let acknowledgedFailureId;
 
@@ -80,17 +78,11 @@ export function revealCommittedUndo() {
   publishChange();
 }
 
-/**
- * @param {string} abortedId the latest undo
- * @returns {Promise<Undo | null>}
- */
-async function fetchCommittedUndo(abortedId) {
-  if (!committedIdsByAbortedId.has(abortedId)) {
-    /** @type {{undos: Undo[]}} */
-    const { undos } = await getJson("/undos");
-    committedIdsByAbortedId.set(abortedId, undos.findLast((undo) => undo.state === "committed")?.id);
-  }
-  const id = committedIdsByAbortedId.get(abortedId);
+/** @returns {Promise<Undo | null>} */
+async function fetchCommittedUndo() {
+  /** @type {{undos: Undo[]}} */
+  const { undos } = await getJson("/undos");
+  const id = undos.findLast((undo) => undo.state === "committed")?.id;
   return id === undefined ? null : getJson("/undo", { id });
 }
 
@@ -104,7 +96,7 @@ async function refreshUndo() {
     }
     throw error;
   });
-  const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo(undo.id) : null;
+  const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo() : null;
   if (actionCount === expectedActionCount) {
     state.undo = undo.id === null || selection === NEW_UNDO ? null : undo;
     state.committedUndo = committedUndo;

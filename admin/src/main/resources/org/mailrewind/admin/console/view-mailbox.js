@@ -86,22 +86,28 @@ async function loadHistory(path, since) {
  * @param {RestoreRequest} request
  */
 async function restoreMail(path, request) {
-  /** @type {DeletedMail} */
+  /** @type {DeletedMail & {mailbox: string, since: string | null, until: string}} */
   const preview = await postJson(`${path}/restores`, { ...request, dry_run: true });
   if (preview.quota_error !== null) {
     throw new Error(preview.quota_error);
   }
   const description = p(
     {},
-    `This adds ${formatQuantity(preview.message_count, "message")} to `,
+    `This adds ${formatQuantity(preview.message_count, "message")}`,
+    request.folder && [" from ", renderFolder(request.folder)],
+    " to ",
     request.into ? renderFolder(request.into) : "the folders that they left",
+    " in the mailbox ",
+    span("user-text", preview.mailbox),
     ". It removes nothing.",
+    preview.existing_count > 0 &&
+      ` It omits ${formatQuantity(preview.existing_count, "removed email")} that the mailbox still has.`,
   );
   if (!(await requestConfirmation("Restore deleted mail?", description, "Restore", "primary"))) {
     return null;
   }
   /** @type {Operation & {running: boolean, error: string | null}} */
-  let operation = await postJson(`${path}/restores`, request);
+  let operation = await postJson(`${path}/restores`, { ...request, since: preview.since, until: preview.until });
   while (operation.running) {
     operation = await getJson(`/operations/${operation.operation_id}`, { wait_ms: String(POLL_WAIT_MS) });
   }
@@ -113,16 +119,19 @@ async function restoreMail(path, request) {
 
 /**
  * @param {DeletedMail} listing
+ * @param {MailSelection} selection
  * @param {(text: string, variant: string, folder?: string) => Content} renderRestoreButton
  * @param {HTMLElement} destinationInput
  */
-function renderDeletedMail(listing, renderRestoreButton, destinationInput) {
+function renderDeletedMail(listing, selection, renderRestoreButton, destinationInput) {
   if (listing.folders.length === 0) {
     return renderEmptyState(
       "Nothing to restore",
       listing.existing_count > 0
         ? `The mailbox still has ${formatQuantity(listing.existing_count, "removed email")}, for example after a move.`
-        : "Only mail that was removed within the retention window can return.",
+        : selection.folder || selection.since
+          ? "No removal matches. A folder needs its whole name in the same letter case, and mail that went through Trash is listed under Trash."
+          : "Only mail that was removed within the retention window can return.",
     );
   }
   return [
@@ -180,7 +189,7 @@ function renderMailbox(address, selection, readOnly) {
 
   function loadCards() {
     void deletedMail.load(async () =>
-      renderDeletedMail(await getJson(`${path}/deleted`, selection), renderRestoreButton, destinationInput),
+      renderDeletedMail(await getJson(`${path}/deleted`, selection), selection, renderRestoreButton, destinationInput),
     );
     void folders.load(() => loadFolders(path));
     void history.load(() => loadHistory(path, selection.since));
@@ -199,6 +208,8 @@ export function renderMailboxView({ parameters, readOnly, isHelpdesk }) {
     createTextInput({ name, placeholder, required: name === "address", value: parameters.get(name) ?? "" }),
   );
   const results = div("stack");
+  // The buttons of the results act on the criteria that were shown, so those must not outlast an edit.
+  inputs.forEach((input) => input.addEventListener("input", () => setContents(results)));
   function showMailbox() {
     const [address, folder, since] = inputs.map(({ value }) => value.trim());
     history.replaceState(null, "", `#mailbox?${new URLSearchParams({ address, folder, since })}`);

@@ -27,7 +27,7 @@ final class StageOptions {
             names = "--percent",
             paramLabel = "N",
             description =
-                    "Cut only N% of the mailboxes, or of --domain, over, and keep the undo open. A higher N includes a lower one.")
+                    "Cut only N percent of the mailboxes, or of --domain, over, and keep the undo open. A higher N includes a lower one.")
     @Nullable
     Integer percent;
 

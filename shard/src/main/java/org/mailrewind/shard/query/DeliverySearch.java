@@ -115,7 +115,7 @@ final class DeliverySearch {
     /** Returns whether the requested sender is part of a name or an address, and not a whole address. */
     private boolean isSenderPartial() {
         int atIndex = request.getSender().indexOf('@');
-        return atIndex <= 0 || atIndex == request.getSender().length() - 1;
+        return atIndex <= 0 || request.getSender().indexOf('.', atIndex) < 0;
     }
 
     private static boolean containsIgnoringCase(String text, String part) {

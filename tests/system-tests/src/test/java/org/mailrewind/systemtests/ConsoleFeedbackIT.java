@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +37,40 @@ class ConsoleFeedbackIT {
             CLUSTER.run("undo", "abort");
         }
         assertThat(browser.drainErrors()).isEmpty();
+    }
+
+    @Test
+    void eachOpenUndoKeepsItsOwnDraft() throws Exception {
+        String point = CLUSTER.createSnapshot();
+        List<String> ids = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            String id = CLUSTER.run("undo", "rewind", "--to", point, "--mailbox", CLUSTER.takeUnusedMailbox())
+                    .get("id")
+                    .asText();
+            CLUSTER.run("undo", "repair", "--id", id, "--filter", CLUSTER.writeFile("keep;"));
+            ids.add(id);
+        }
+        signIn(CLUSTER);
+        for (String id : ids) {
+            showRepair(id);
+            browser.replaceValue("filter", "keep; # " + id);
+        }
+
+        showRepair(ids.getFirst());
+        assertThat(browser.getValue("filter")).isEqualTo("keep; # " + ids.getFirst());
+
+        CLUSTER.run("undo", "abort", "--id", ids.getFirst());
+        browser.waitForText("button", "Restore my draft");
+        showRepair(ids.getLast());
+        browser.waitForText(".notice", "It is for another scope");
+        assertThat(browser.listTexts("button")).doesNotContain("Restore my draft");
+        CLUSTER.run("undo", "abort", "--id", ids.getLast());
+    }
+
+    private void showRepair(String undoId) {
+        browser.clickElement(".open-undos button", undoId);
+        browser.waitForText("h1", "Commit");
+        browser.showView("Repair");
     }
 
     @Test

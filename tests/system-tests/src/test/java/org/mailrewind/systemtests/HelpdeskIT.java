@@ -154,12 +154,18 @@ class HelpdeskIT {
             browser.waitForText("[aria-label='Deleted mail']", "<b>contract</b>");
             browser.waitForText("[aria-label='History']", "Projects with 1 message");
             browser.saveScreenshot("mailbox");
+            browser.replaceValue("address", "other-" + address);
+            assertThat(browser.listTexts("button")).doesNotContain("Restore folder", "Restore all");
+            browser.replaceValue("address", address, Keys.ENTER);
             browser.clickElement("button", "Restore folder");
+            browser.waitForText("dialog", "in the mailbox " + address);
+            CLUSTER.deliver(address, "removed after the dry run");
+            runImap(address, "CREATE Projects/Later", "SELECT INBOX", "MOVE 1 Projects/Later", "DELETE Projects/Later");
             browser.clickElement("dialog button", "Restore");
 
             browser.waitForText("[role='status']", "Restored 1 message");
             browser.waitForText("[aria-label='Folders']", "Projects");
-            browser.waitForText("[aria-label='Deleted mail']", "Nothing to restore");
+            browser.waitForText("[aria-label='Deleted mail']", "removed after the dry run");
             assertThat(browser.drainErrors()).isEmpty();
         }
         assertThat(CLUSTER.run("mailbox", "history", address, "--since", "0s").get("verbs"))

@@ -112,6 +112,8 @@ class RestoreIT extends UserFixture {
 
         assertThat(refusal.exitStatus()).isEqualTo(1);
         assertThat(refusal.stderr()).contains("raise the quota");
+        assertThat(CLUSTER.run("audit", "list").findValuesAsText("detail"))
+                .anyMatch(detail -> detail.contains(address + "; it has stopped: "));
         assertThat(user.describeMessages()).isEmpty();
         admin.send(
                 "PATCH", Resource.of("mailboxes", address), Json.createObject().put("quota_bytes", sizeBytes));

@@ -365,6 +365,10 @@ class UndoCommandsIT extends UserFixture {
 
         runUndo(point, "--filter", CLUSTER.writeFile(INBOX));
 
+        traceMessage("--recipient", address, "--sender", Emails.SENDER.substring(0, Emails.SENDER.lastIndexOf('.')));
+        assertThat(CLUSTER.execute("message", "trace", "--since", "1h", "--until", "2h")
+                        .stderr())
+                .contains("until must not precede since");
         trace = traceMessage("--recipient", address, "--sender", Emails.SENDER, "--since", "1h");
         assertThat(listTexts(trace.required("folders"))).containsExactly("INBOX");
         assertThat(trace.required("events").findValuesAsText("verb")).containsExactly("Cutover");
