@@ -105,6 +105,33 @@ class MemoizedFamiliesTest {
         }
     }
 
+    @Test
+    void triesShareOneLimitAndAReplaySurvivesTheEviction() {
+        TestMailbox mailbox = new TestMailbox();
+        for (int email = 0; email < 50; email++) {
+            MessageId id = mailbox.deliver("Trash");
+            for (int index = 0; index < 10; index++) {
+                mailbox.log(addFlags("k" + email + "x" + index), id);
+            }
+        }
+        List<FamilyTrie> tries = new ArrayList<>();
+        List<MailboxReplay> replays = new ArrayList<>();
+        for (int addedCount = 0; addedCount <= 5 * FamilyTrie.MAX_TOTAL_NODE_COUNT / 4; ) {
+            tries.add(new FamilyTrie());
+            replays.add(startReplay(mailbox, tries.getLast()));
+            replays.getLast().catchUp(mailbox);
+            assertThat(tries.getLast().getNodeCount()).isGreaterThan(300);
+            addedCount += tries.getLast().getNodeCount();
+        }
+
+        assertThat(tries.stream().mapToInt(FamilyTrie::getNodeCount).sum())
+                .isLessThanOrEqualTo(FamilyTrie.MAX_TOTAL_NODE_COUNT);
+        assertThat(tries.getFirst().getNodeCount()).isZero();
+        assertThat(replays.getFirst().estimateOtherBytes()).isGreaterThan(300 * 2000);
+        mailbox.log(moveTo("Archive"), MessageId.of(1, 0));
+        assertThat(catchUp(replays.getFirst(), mailbox)).isEqualTo(catchUp(startReplay(mailbox, null), mailbox));
+    }
+
     private static Verdict selectVerdict(long undo, EmailId emailId) {
         return VERDICTS.get((int) (undo * emailId.value() % VERDICTS.size()));
     }

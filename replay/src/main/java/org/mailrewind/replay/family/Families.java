@@ -191,6 +191,7 @@ public final class Families {
     /** Estimates the heap that does not follow from {@link #getMessageCount}. */
     public long estimateOtherBytes() {
         return context.keywordSets.getSizeBytes()
+                + table.memoized.estimateSizeBytes()
                 + context.links.estimateSizeBytes()
                 + context.reasons.estimateSizeBytes()
                 + (long) REQUEST_SIZE_BYTES * requests.size();

@@ -1,7 +1,10 @@
 package org.mailrewind.replay.family;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +15,25 @@ import org.mailrewind.replay.UnchangedEmail;
 /**
  * Remembers what the rules make of each sequence of records on a single message. The result depends on neither
  * the mailbox nor the repair, and most affected emails have one of a few thousand sequences. Thread-safe.
+ *
+ * <p>All instances share one limit, at which the oldest is emptied. A family that has one of its nodes keeps that and the
+ * ancestors, so a replay's size includes the nodes that it has added.
  */
 public final class FamilyTrie {
-    /** A node takes about a kilobyte. Frequent sequences occur early, so none is evicted. */
-    private static final int MAX_NODE_COUNT = 8192;
+    /** With its parsed fragments and change records. */
+    static final int NODE_SIZE_BYTES = 2500;
+
+    /** Of all instances together, which take at most 1/64 of the heap. */
+    public static final int MAX_TOTAL_NODE_COUNT =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 64 / NODE_SIZE_BYTES, 2, 16_384);
+
+    /** Frequent sequences occur early, so a full instance evicts none. */
+    private static final int MAX_NODE_COUNT = MAX_TOTAL_NODE_COUNT / 2;
+
+    /** The instances that have nodes, oldest first. Its monitor guards every change of a trie. */
+    private static final SequencedSet<FamilyTrie> USED_TRIES = new LinkedHashSet<>();
+
+    private static int totalNodeCount;
 
     /** Computing a node replays its whole sequence. */
     private static final int MAX_DEPTH = 24;
@@ -66,6 +84,7 @@ public final class FamilyTrie {
     }
 
     final Node root = new Node(null, List.of(), List.of(), null);
+    private List<Node> parents = new ArrayList<>(0);
     private final AtomicInteger nodeCount = new AtomicInteger();
 
     public int getNodeCount() {
@@ -77,8 +96,22 @@ public final class FamilyTrie {
     }
 
     void addChild(Node parent, Node child) {
-        if (parent.children.putIfAbsent(child.steps.getLast(), child) == null) {
-            nodeCount.incrementAndGet();
+        synchronized (USED_TRIES) {
+            if (totalNodeCount == MAX_TOTAL_NODE_COUNT) {
+                USED_TRIES.removeFirst().removeNodes();
+            }
+            if (parent.children.putIfAbsent(child.steps.getLast(), child) == null) {
+                USED_TRIES.add(this);
+                parents.add(parent);
+                nodeCount.incrementAndGet();
+                totalNodeCount++;
+            }
         }
+    }
+
+    private void removeNodes() {
+        parents.forEach(parent -> parent.children.clear());
+        parents = new ArrayList<>(0);
+        totalNodeCount -= nodeCount.getAndSet(0);
     }
 }

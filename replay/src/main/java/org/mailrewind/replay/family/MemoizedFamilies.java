@@ -74,10 +74,16 @@ public final class MemoizedFamilies {
     private final ReplayContext context;
     private final EditionIndex editions;
     private final Long2ObjectMap<Entry> entriesByEmail = new Long2ObjectOpenHashMap<>(8, Hash.FAST_LOAD_FACTOR);
+    private long addedNodeCount;
 
     MemoizedFamilies(ReplayContext context, EditionIndex editions) {
         this.context = context;
         this.editions = editions;
+    }
+
+    /** Estimates the heap that does not follow from {@link ReplayContext#messageCount}. */
+    long estimateSizeBytes() {
+        return FamilyTrie.NODE_SIZE_BYTES * addedNodeCount;
     }
 
     boolean isEmpty() {
@@ -260,6 +266,7 @@ public final class MemoizedFamilies {
         boolean wasIndexed = parent.result != null && parent.result.isIndexed();
         Node child = new Node(parent, steps, folders, computeResult(entry.emailId, steps, wasIndexed));
         trie.addChild(parent, child);
+        addedNodeCount++;
         return child;
     }
 
