@@ -76,8 +76,8 @@ Before, the email was kept with the reason `damaged`.
 | Of the realistic shard | 147 | 140 |
 | Building from the rows in a new JVM, µs per verb | 9.8; 9.6 | 10.2; 10.4 |
 
-Building from the rows is about 6% dearer. Merges no longer copy and compress the rows of client verbs, which was not timed. A trie takes up to about
-10 MB per open repair, outside the memory budget.
+Building from the rows is about 6% dearer. Merges no longer copy and compress the rows of client verbs, which was not timed. The tries
+together take up to 1/64 of the heap ([swift-1](../bugs/swift-1-tries-fill-heap.md)).
 
 ## What failed, and wrong guesses
 
@@ -89,6 +89,7 @@ Building from the rows is about 6% dearer. Merges no longer copy and compress th
 
 ## What stands in the way of 0.6 µs
 
-At 0.55 of 1.55 µs, a node should need about 0.85; that is an extrapolation. The profile is flat again: the one remaining test 20%, of which the search with its field is a quarter;
+On five nodes with the same load (a854684a, other hosts than the run above, one run each), **a first undo took 0.88 µs per verb, and a second 0.95.** A third, with a node
+killed in the commit, took 1.30. At most 0.03% of the verbs had no segment. That build still had the skip's wrong shift. The profile is flat again: the one remaining test 20%, of which the search with its field is a quarter;
 families 16%; outlines 13%; descriptions 12%, mostly reading three columns for one delivery in eight; totals 9%; heads 7%.
 A rewritten script spends 62% on its 20 columns and their tests. A body filter spends 63% on bodies that the text index cannot decide.
