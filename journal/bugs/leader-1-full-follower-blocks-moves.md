@@ -10,4 +10,7 @@ commit needs from it, so it never received that one.
 **Cost, and what remains.** Those entries use the follower's reserve, or up to 64 MiB of its preallocated log. If it is further behind, the membership changes,
 but the old replica stays, and the shard counts as moving, until the full node gets space or is drained.
 
+The script's `drain` case still fails, although no shard moves any more. Three shards can leave the drained node only for the full one, and the planner
+refuses that destination. Its `add-node` case passed alone; beside two other clusters on four cores its moves ended too, but 4 mailboxes then refused mail.
+
 **Tests.** `LeaderProgressTest.followerWithoutDiskSpaceDoesNotBlockAMove`; `history/leader_full_follower_blocks_moves.py`.

@@ -371,3 +371,17 @@ The new restore reused a copy that had been restored before. The first restored 
 In seed 5302, one transaction with 6 recipients was acknowledged after 2,291 ms, and the limit is 2,250. It began 100 ms before a commit.
 No leader changed, but the coordinator had called a front-end slow a second earlier. It was one of the emails of realistic size, whose size the
 record lacks, so `upload-time` is the inferred cause. The seed was not repeated.
+
+## During the leadership work of 0.5.0
+
+Four cores of a machine with a load average of 100 to 220 on 32 cores, often shared with further test clusters. **No run passed**, and none shows how an idle machine behaves.
+
+| Build | Run | Result |
+| --- | --- | --- |
+| 3565e81a | `campaign --seed 11 --faults DROP_LARGE_PACKETS,DROP_OUTBOUND_CONNECTIONS,OVERLOAD` | A replay exceeded 2 minutes, while each node was judged slow in turn ([full-1](../bugs/full-1-full-5-leadership-churn.md)). Stopped before its checks. |
+| With central assignment | The same | Five faults and two undos without a violation, but one outage of 45 s ([mtu-reelection](../bugs/repeated-election-without-replication.md)). Stopped before its checks; `DROP_OUTBOUND_CONNECTIONS` was not drawn. |
+| With that fix | `suite` | `SERVICE_RESUMES` after the power loss of all nodes. The processes needed 28 s to start, and hand-overs to nodes with a backlog timed out, which is now avoided. |
+| With that fix too | `suite` | That fault passed. `SERVICE_RESUMES` twice during `DROP_OUTBOUND` in a commit. The other checks passed, on 104,112 acknowledged writes. |
+
+In the last run every shard had a leader, except for seconds, and went on committing, but 2 s of the workers' CPU time took about 40 s. A delivery that needs more than 2 s during an
+undo is refused, so starvation is the inferred cause.

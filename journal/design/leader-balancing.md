@@ -42,11 +42,18 @@ In its noise, each node loses 3 to 5 cores a tenth of the time, for 2 s to 2 min
 With three real processes on a shared machine, a node that was stopped for 100 ms of every 250 was judged slow after 2.5 s, and had given up its
 last shard after 7 s.
 
+Five storage nodes on separate 8-core machines (a854684a) had 8 verdicts in a saturating load of 15 minutes, four of them on one node, and about 120 leader changes.
+Two commits moved 2 and 5 shards. A hand-over began 0.4 to 0.5 s after its decision. What the moves gained was not measured by itself.
+
 ## Wrong guesses, and limits
 
+- Background work first counted as busy, and on those machines a healthy node that was rebuilding replay segments lost half of its shards.
 - Spare cores were first averaged over 30 s. By calculation, a node that loses half of its cores would then shed nothing for 40 s.
 - A commit first moved shards from any node at 1.25 times the median's remaining time. Equal nodes with varying rates then made 19 moves; adding a hand-over's time to that limit left one.
 - Where eight nodes have been slow within 15 minutes, a real fault of twice the limit keeps its leaders for 2 minutes.
+- A hand-over during an undo ignores other shards' backlogs on the successor, except in a replica's first minute. Without that exception, hand-overs timed out after a power loss of all nodes.
+- One slow follower does not throttle a shard, because the leader and the faster follower commit, and `ApplyPacer` delays only the follower's own state.
+  With the third replica dead, the remaining follower's syncs set the round trip, and it refuses entries once 33 MiB are unapplied. This was read, not measured.
 - A commit of less than about 2 s ends before any move. Mailboxes count equally, so a node with large ones looks late.
 - A new leader of the coordinator needs 10 s to measure spare cores again, so shards can return to a weak node and leave it again.
 - While the coordinator's leader runs release 0.4.0, an upgraded node that is slow keeps its shards.
