@@ -101,7 +101,7 @@ class InvariantChecker:
         self.violation_counts: Counter = Counter()
         self.users: list[User] = []
         self.points: list[tuple[str, float]] = []
-        self.operations: list[tuple[str, float]] = []
+        self.operations: list[tuple[str, float, str]] = []
         self.undos: list[tuple[str, float]] = []
 
     def expect(self, condition: object, check: str, user: User | None, detail: object) -> None:
@@ -173,7 +173,7 @@ class InvariantChecker:
                 return status
         except AdminError as refusal:
             error = refusal.body["error"]
-        is_expired = self.options.retention_seconds and any(text in error for text in ("oldest possible", "does not exist"))
+        is_expired = self.options.retention_seconds and any(text in error for text in ("oldest possible", "does not exist", "has been reclaimed"))
         self.expect(is_expired or "matches no IMAP write" in error, "P7 REPLAY_SUCCEEDS", None, error)
         if undo_id:
             self.abort_undo(undo_id)
@@ -219,7 +219,7 @@ class InvariantChecker:
             request = {"folder": self.random.choice(FOLDERS), "older_than": "0s", "mailbox": user.address}
             arguments = ("DELETE", f"/mailboxes/{user.address}") if self.random.random() < 0.3 else ("POST", "/purges", request)
             try:
-                self.operations.append((self.cluster.call_api(*arguments)["operation_id"], time.monotonic()))
+                self.operations.append((self.cluster.call_api(*arguments)["operation_id"], time.monotonic(), user.address))
                 user.log.append(f"== {self.operations[-1][0]}: {arguments}")
             except AdminError as error:
                 self.expect(error.status == 404, "ADM-2 OPERATION_SUCCEEDS", user, error)
@@ -230,7 +230,7 @@ class InvariantChecker:
         index = self.random.randrange(first_index, len(self.points))
         point, start = self.points[index]
         rewind: dict = {"to": point}
-        repair: dict = {"cancel_operations": [name for name, end in self.operations if end > start and self.random.random() < 0.5],
+        repair: dict = {"cancel_operations": [name for name, end, _ in self.operations if end > start and self.random.random() < 0.5],
                         "revert_undos": [name for name, end in self.undos if end > start and self.random.random() < 0.2]}
         if self.random.random() < 0.7:
             repair["filter"] = self.create_filter()
@@ -240,6 +240,9 @@ class InvariantChecker:
             repair["until"] = self.random.choice(self.points[index + 1:])[0]
         if self.random.random() < 0.25:
             rewind["mailboxes"] = [user.address for user in self.users[::2]]
+            # The commit refuses to cancel an operation outside the scope.
+            excluded_ids = {name for name, _, address in self.operations if address not in rewind["mailboxes"]}
+            repair["cancel_operations"] = [name for name in repair["cancel_operations"] if name not in excluded_ids]
         return index, rewind, repair
 
     def run_undo(self) -> None:
