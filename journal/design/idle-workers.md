@@ -106,3 +106,15 @@ samples here, and 2.4% on a separate machine. Those reads now hit the cache. The
 | RocksDB's `HyperClockCache`; a hash index in data blocks | A read took 19.5 and 21.7 µs against 20.1, on one thread. |
 | A Bloom filter on the memtable | A read took 13.8 µs against 20.1, but an insert 2.15 against 1.76. In a commit, inserts take four times as long as memtable reads, so it cancels out. |
 | Slices of 0.3 ms for the request threads, beside bursts like those of apply threads | In the C model, p50 4.8 against 4.9 ms, and p99 23 against 26. It needs a system call that glibc wraps only since 2.41. |
+
+## Fault tests
+
+All on four cores of the shared machine. There the nodes are each other's foreign load, so these runs test the pacer and the deferral, and hardly `SCHED_IDLE`.
+
+| Run | Result |
+| --- | --- |
+| `campaign --seed 7`, first version | Stopped after 8 faults for lack of time, before its checks |
+| `campaign --seed 11` with kills, freezes, restarts and slow nodes; load average 150, with builds on the same cores | **P6 failed:** in the fault-free undo, the five reported writes to one mailbox took 2.3 to 2.8 s. The workers of all nodes used about 0.4 cores then, which suggests the machine. No control run shows that. Stopped during its checks. |
+| `observe --large-mailbox-emails 1500`, with a higher scheduling weight than other programs on those cores | Passed: five fault-free undos |
+
+The path of a process that has `RLIMIT_NICE` but not `CAP_SYS_NICE`, as under the systemd unit, was not run, because the machine refused to raise that limit. A process with neither was seen to detect that.
