@@ -116,5 +116,6 @@ All on four cores of the shared machine. There the nodes are each other's foreig
 | `campaign --seed 7`, first version | Stopped after 8 faults for lack of time, before its checks |
 | `campaign --seed 11` with kills, freezes, restarts and slow nodes; load average 150, with builds on the same cores | **P6 failed:** in the fault-free undo, the five reported writes to one mailbox took 2.3 to 2.8 s. The workers of all nodes used about 0.4 cores then, which suggests the machine. No control run shows that. Stopped during its checks. |
 | `observe --large-mailbox-emails 1500`, with a higher scheduling weight than other programs on those cores | Passed: five fault-free undos |
+| `campaign --seed 11 --faults KILL,FREEZE --large-mailbox-emails 1500` on 9be7130b, with that weight | **`UNDO_COMPLETES_OR_ABORTS` failed:** a replay ended 3 s after its limit of 2 minutes. All three nodes had worked on its last shard, for 10 to 14 core-seconds each, and its leader had moved. No other check failed. The cause was not traced. |
 
 The path of a process that has `RLIMIT_NICE` but not `CAP_SYS_NICE`, as under the systemd unit, was not run, because the machine refused to raise that limit. A process with neither was seen to detect that.
