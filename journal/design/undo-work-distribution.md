@@ -56,6 +56,17 @@ core. In two undos of 1.5 million verbs, the nodes that led shards ended each ph
 mailbox was wrong. The commit replayed little again: all nodes together replayed 1.58 and 1.54 million verbs. The machine was too
 noisy to compare times with the earlier code.
 
+Five 8-core machines had the full load per node and peak traffic. Each row is one undo. The two builds ran on different hosts, and the later has
+other changes too, so only the spread between the first and the last node says much about this one.
+
+| Build | Replay: first; last node, s | Commit: first; last node, s |
+| --- | --- | --- |
+| Before, first undo | 3.8; 4.7 | 3.2; 4.5 |
+| Before, two later undos | 9.2; 10.9 and 7.9; 10.0 | 4.0; 5.8 and 3.3; 4.3 |
+| After, first undo | 2.8; 3.0 | 2.8; 3.5 |
+| After, a later undo with 4 to 11 shards per node | 2.8; 3.2 | 2.6; 3.2 |
+| After, a node killed in the commit | 3.8; 4.1 | 3.6; 4.3, of the survivors |
+
 ## What went wrong first
 
 - **Fixed limits for lateness.** In a fault campaign on saturated cores every task was late, and nodes that share cores repeated each
@@ -68,5 +79,6 @@ noisy to compare times with the earlier code.
 
 - A slow leader still applies its cutovers, and those of the shards that it follows. Only a hand-over moves the first.
 - An [earlier attempt](../patches/undo-speed-after-0.2.0.patch) at sharing the commit doubled the client p99 of a node with half its cores, by feeding it faster. The window of cutover commands has to prevent that.
+- A commit begins with up to one task per worker for its first shard, whose parts then wait for the log. Fewer might spare conflicts; that was not measured.
 - A large mailbox whose leader changes before its stage opens is replayed by the new leader too.
 - Each stage of a staged commit replays its mailboxes again.
