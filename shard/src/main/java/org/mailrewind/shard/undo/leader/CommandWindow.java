@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class CommandWindow {
     static final int MIN_COMMAND_COUNT = 2;
-    static final int MAX_COMMAND_COUNT = 12;
+
+    /** A limit of 12 tripled the client p99 on nodes that lacked CPU time (journal/design/commit-cost-0.5.0.md). */
+    static final int MAX_COMMAND_COUNT = 3;
 
     /** About twice what applying a full command takes. */
     private static final long ROUND_TRIP_NANOS_PER_COMMAND = TimeUnit.MILLISECONDS.toNanos(4);

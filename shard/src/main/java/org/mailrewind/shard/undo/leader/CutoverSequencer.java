@@ -15,7 +15,7 @@ import org.mailrewind.shard.undo.state.CutoverOutcome;
  * small, and a {@link CommandWindow} limits their number in the log. Their rate follows that of the paced workers that build the parts.
  */
 final class CutoverSequencer {
-    private static final int MAX_COMMAND_ROW_COUNT = 1536;
+    private static final int MAX_COMMAND_ROW_COUNT = 1024;
     private static final int MAX_COMMAND_BYTES = 128 << 10;
 
     private final StepContext step;

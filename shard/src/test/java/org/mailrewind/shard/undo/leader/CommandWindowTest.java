@@ -13,7 +13,6 @@ class CommandWindowTest {
     @Test
     void windowFollowsTheRoundTrip() {
         assertThat(applyCommands(500, false)).isEqualTo(CommandWindow.MAX_COMMAND_COUNT);
-        assertThat(applyCommands(20, false)).isEqualTo(5);
         assertThat(applyCommands(1, false)).isEqualTo(CommandWindow.MIN_COMMAND_COUNT);
     }
 
