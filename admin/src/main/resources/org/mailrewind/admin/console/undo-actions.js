@@ -74,7 +74,11 @@ async function commitStage(undo) {
   const description = [
     isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
     hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
-    renderField("Mailboxes and domains", names, "Separated by commas. Empty selects the undo's whole scope. Fill in this field or the next."),
+    renderField(
+      "Mailboxes and domains",
+      names,
+      "Separated by commas. Empty selects the undo's whole scope. Fill in this field or the next.",
+    ),
     renderField("Percent of those", percent, "From 1 to 100. Empty selects all of those."),
     renderUnavailableNotice(undo),
     renderRepairSummary(undo),
