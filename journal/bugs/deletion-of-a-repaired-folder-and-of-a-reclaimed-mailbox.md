@@ -1,6 +1,6 @@
 # A `DELETE` removed mail that a cutover had just returned, and a cancellation did nothing
 
-**Found by** independent testers (models), as leads.
+**Found by** independent testers (models), as unconfirmed suspicions.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

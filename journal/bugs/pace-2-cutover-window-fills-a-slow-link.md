@@ -10,6 +10,6 @@
 shrinks otherwise. On a saturated link it alternates between two and three. The minimum round trip, as in TCP Vegas, would have kept the window at two on a
 loaded leader, whose round trips vary widely. That was reasoned, not built.
 
-**Cost.** The window needs ten round trips to reach its limit.
+**Cost.** The window needed ten round trips to reach its limit of 12. That limit [is now 3](../design/commit-cost-0.5.0.md#the-pipeline).
 
 **Tests.** `CommandWindowTest.saturatedLinkKeepsTheWindowSmall`, and `tests/bug-tests/history/pace_cutover_window_fills_slow_link.py`.

@@ -11,6 +11,6 @@
 | upgrade-6 | A removed local front-end registered again before it was stopped. | It is stopped first. | `delivery/removed_frontend_returns_as_down.py` |
 | audit-1 | The log had an `Audit:` line for each repetition of a request. | A stored result logs none. | `CommandsTest` |
 | silent-scope | An undo with a filter committed a cancellation that concerned only mailboxes outside its scope. | `undo run` and the commit refuse it. `undo repair` still accepts it, so a whole repair can be previewed on a few mailboxes. | `OperatorMistakesIT` |
-| A lead | `POST /undo/commit?id=` acted on the only open undo. | An action refuses an empty `id` or `operation_id`. | `RouterTest` |
+| None | `POST /undo/commit?id=` acted on the only open undo. | An action refuses an empty `id` or `operation_id`. | `RouterTest` |
 
 **Cost.** A scoped trial that is committed must leave out such a cancellation.

@@ -26,7 +26,7 @@ load per node, before these changes: 1,250 samples of applying cutovers, 980 of 
 | A scan finds messages that an earlier cutover placed together | Building a revert: 255 to 207 µs | Three alternating rounds in one process |
 | No search for pending returns in a shard that began at level 4 | 8% of building a later undo, and a read per flag write after an undo | Share on real nodes |
 | A view caches up to 64 ranges of id salts instead of one | 4% of building in a local cluster with many leader changes | Profile share; little without leader changes |
-| The writer caches the undo's parsed state and results; folder rows are patched; the row cache is locked once; commands have 1,536 rows instead of 1,024 | Applying: 89 to 109, then 72 to 75 µs | Timed together. In profiles the cache saved 12 µs, and the rest about 3 each. |
+| The writer caches the undo's parsed state and results; folder rows are patched; the row cache is locked once; commands had 1,536 rows instead of 1,024, which was [later reverted](#the-pipeline) | Applying: 89 to 109, then 72 to 75 µs | Timed together. In profiles the cache saved 12 µs, and the rest about 3 each. |
 | Totals are stored unparsed, and summed once per 16 KiB | Applying: 9.5 to 3 µs, and less parsing | Profile |
 | The write batch is serialized into an array of its exact size | 2.5 KB less allocation per replica | Copies were 11% of applying on real nodes. Not timed. |
 | One memtable insert hint for all state rows | Inserts: 28.1 to 25.6 µs; live writes 18.8 µs with either | RocksDB alone, with filled memtables. Not visible with an empty one. |
