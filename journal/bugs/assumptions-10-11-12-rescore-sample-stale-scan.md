@@ -19,6 +19,6 @@ omits weights and remote data, and the coordinator cannot ask the scanner.
 **Cost.** A revised filter repeats the rescan. Mail that the earlier module recorded is scanned, and so is all mail from before any change of a local map.
 Each worker checks its maps' files once a second. The digest is field 9 of `ScanRecord`, outside the reserved range, because the module decodes only one-byte tags.
 
-**Tests.** `RelayGuideIT`: `rescoreScansAfterARuleOrAMapHasChanged`, `rescoreScansAnEmailWhoseClientWasReplaced`, `revisedRepairScansAnew`. CI has rspamd 3.4, so
+**Tests.** `RelayGuideIT`: `rescoreScansAfterARuleOrAMapHasChanged`, `rescoreScansAnEmailWhoseClientWasReplaced`, `revisedRepairScansAnewAndAppliesItsFilter`. CI has rspamd 3.4, so
 `delivery/current_rspamd_fails_every_rescan.py` and `delivery/rescore_drops_score_of_group_with_minimum.py` were run by hand on a build of 4.3.5. There a rescan
 trained nothing with either form of `autolearn`, while an ordinary scan did. The path for 3.9 to 3.12 rests on their source alone.

@@ -12,4 +12,4 @@ loaded leader, whose round trips vary widely. That was reasoned, not built.
 
 **Cost.** The window needed ten round trips to reach its limit of 12. That limit [is now 3](../design/commit-cost-0.5.0.md#the-pipeline).
 
-**Tests.** `CommandWindowTest.saturatedLinkKeepsTheWindowSmall`, and `tests/bug-tests/history/pace_cutover_window_fills_slow_link.py`.
+**Tests.** `CommandWindowTest.saturatedLinkReturnsTheWindowToItsMinimum`, and `tests/bug-tests/history/pace_cutover_window_fills_slow_link.py`.

@@ -89,6 +89,10 @@ class StaleSessionTest {
                 "CUTOVER; MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
+                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3",
+                "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1 +FLAGS \\Deleted; UID STORE 2 +FLAGS \\Deleted;"
+                        + " UID STORE 3 +FLAGS \\Deleted; EXPUNGE",
+                "CUTOVER; OTHER SELECT INBOX; OTHER UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; EXPUNGE",
                 "CUTOVER; SELECT INBOX; UID FETCH 1:* FLAGS; UID MOVE 1 Sent; UID MOVE 2:3 Sent",
                 "CUTOVER; UID MOVE 1 Sent; UID MOVE 2:3 Sent",
                 "CUTOVER; SEARCH ALL; MOVE 1:* Sent",

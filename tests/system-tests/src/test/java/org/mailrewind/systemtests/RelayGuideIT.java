@@ -156,7 +156,7 @@ class RelayGuideIT {
     }
 
     @Test
-    void revisedRepairScansAnew() throws Exception {
+    void revisedRepairScansAnewAndAppliesItsFilter() throws Exception {
         String user = CLUSTER.createMailbox();
         sendEmail(List.of(user), Emails.build(user, "Newsletter"));
         restartRspamd(9, RspamdInstance.KEY);
@@ -169,6 +169,12 @@ class RelayGuideIT {
         CLUSTER.run("undo", "repair", "--rescan", "--filter", filter);
 
         assertThat(CLUSTER.run("undo", "replay").get("changes").asInt()).isZero();
+
+        restartRspamd(9, RspamdInstance.KEY);
+        CLUSTER.run("undo", "repair", "--rescan", "--filter", filter);
+
+        assertThat(CLUSTER.run("undo", "replay").get("changes").asInt()).isEqualTo(1);
+        assertThat(CLUSTER.execute("undo", "report").stdout()).containsPattern("moved +INBOX +Trash");
         CLUSTER.run("undo", "abort");
     }
 
