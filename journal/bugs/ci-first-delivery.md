@@ -18,3 +18,10 @@ retries ([protocols](../../docs/reference/protocols.md#replies)). The scripts' s
 **Rejected:** running a failed case again, which would hide a real race.
 
 A second reader (a model) found one script less strict: `races/imported_uids_block_deliveries` checks a delivery, and now makes its single attempt itself.
+Another noted that the three harnesses now repeat every delivery, and so no longer notice a temporary refusal, and that the new order changes the load. Their checks for lost mail are the same.
+
+## The same in `UndoPropertyTest`
+
+Two of its tests failed in one JVM on a machine that had lost a quarter of its CPU time to other tenants: a fetch got "the request expired before the node could execute it". The shard's other
+timers are stepped there, but a request's 2 s follow the real clock. The product's client repeats such a request with the same id, and `SteppedShard` now does too, twice at most. Every other
+refusal still fails the test. What paused the JVM was not traced, and no second reader has checked this change.

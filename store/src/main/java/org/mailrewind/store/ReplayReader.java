@@ -273,7 +273,7 @@ public final class ReplayReader implements AutoCloseable {
 
     /** See {@link SegmentEntry#findDeliveredEmail}, for the current record. */
     public @Nullable StoredEmail findDeliveredEmail() {
-        return entry == null ? null : entry.findDeliveredEmail();
+        return entry == null ? null : entry.findDeliveredEmail(StoredEmail::createInline);
     }
 
     /** Returns the stored results of the header tests for the current record, a delivery, or null. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import org.mailrewind.model.Sha256;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
+import org.mailrewind.store.segment.EmailMetadata;
 
 /**
  * An email's metadata.
@@ -28,7 +29,8 @@ public record StoredEmail(
         long uploadId,
         int sharedOffset,
         boolean hasAttachmentRow,
-        Usage usage) {
+        Usage usage)
+        implements EmailMetadata {
     public static final int NOT_SHARED = -1;
 
     // The bits of the byte after uploadId.
@@ -69,7 +71,7 @@ public record StoredEmail(
                 sizeBytes, headerSizeBytes, timeMs, 0, messageIdHash, 0, 0, NOT_SHARED, hasAttachmentRow, Usage.NONE);
     }
 
-    /** Returns whether {@link #createInline} with {@code timeMs} gives this email, except its usage. */
+    @Override
     public boolean isInlineDeliveryAt(long timeMs) {
         return equals(createInline(sizeBytes, headerSizeBytes, timeMs, messageIdHash, hasAttachmentRow)
                 .withUsage(usage));

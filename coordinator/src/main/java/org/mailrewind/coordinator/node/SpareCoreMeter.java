@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Supplier;
-import org.mailrewind.model.CpuTimes;
+import org.mailrewind.raft.concurrent.CpuTimes;
 
 /** Measures how many more cores this process could use. Not thread-safe. */
 final class SpareCoreMeter {

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.coordinator.node.SpareCoreMeter.Counters;
-import org.mailrewind.model.CpuTimes;
+import org.mailrewind.raft.concurrent.CpuTimes;
 
 class SpareCoreMeterTest {
     @ParameterizedTest

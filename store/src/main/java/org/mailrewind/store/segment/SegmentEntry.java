@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordSummary;
-import org.mailrewind.store.StoredEmail;
 
 /**
  * The current verb of a segment. Its row and header fields are in other columns, which are read on demand. One thread reuses
@@ -47,9 +46,9 @@ public final class SegmentEntry {
     }
 
     /** Returns the row of the email that the verb delivers, without its usage, or null if that takes a read. */
-    public @Nullable StoredEmail findDeliveredEmail() {
+    public <T> @Nullable T findDeliveredEmail(EmailMetadata.InlineFactory<T> factory) {
         return outline.isInline
-                ? StoredEmail.createInline(
+                ? factory.create(
                         outline.sizeBytes,
                         outline.headerSizeBytes,
                         outline.timeMs,

@@ -25,7 +25,6 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.replay.FragmentedRecord;
 import org.mailrewind.replay.RecordOutline;
 import org.mailrewind.replay.RecordSummary;
-import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.kv.Encoder;
 import org.mailrewind.store.segment.SegmentIndex.Page;
 import org.mailrewind.store.segment.SegmentIndex.Run;
@@ -104,21 +103,21 @@ public final class SegmentWriter implements AutoCloseable {
      *
      * @param findEmail returns the email with an id, or null
      */
-    public void addVerb(RecordOutline record, byte[] row, LongFunction<@Nullable StoredEmail> findEmail) {
+    public void addVerb(RecordOutline record, byte[] row, LongFunction<@Nullable EmailMetadata> findEmail) {
         outline.reset(record.getPosition());
         RecordSummary summary = RecordSummary.summarizeRecord(record);
         if (summary != null) {
             outline.shape = new VerbShape(summary, null);
             for (int index = 0; index < record.getImageCount(); index++) {
                 boolean deletesKeptMessage = summary.isDeletion() && record.wasKept(index);
-                StoredEmail email = deletesKeptMessage && index < MAX_HASHED_IMAGE_COUNT
+                EmailMetadata email = deletesKeptMessage && index < MAX_HASHED_IMAGE_COUNT
                         ? findEmail.apply(record.getEmailId(index))
                         : null;
                 outline.addImage(
                         record.getEmailId(index), deletesKeptMessage, email == null ? 0 : email.messageIdHash());
             }
         }
-        StoredEmail appended =
+        EmailMetadata appended =
                 record.getAction() == Verb.ActionCase.APPEND ? findEmail.apply(record.getPosition()) : null;
         if (appended != null) {
             outline.setEmail(appended.sizeBytes(), appended.headerSizeBytes(), appended.messageIdHash());
@@ -131,7 +130,7 @@ public final class SegmentWriter implements AutoCloseable {
             RecordOutline record,
             byte[] row,
             byte[] header,
-            StoredEmail email,
+            EmailMetadata email,
             long uid,
             @Nullable TestResults results) {
         outline.reset(record.getPosition());

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.mailrewind.model.CpuTimes;
+import org.mailrewind.raft.concurrent.CpuTimes;
 
 /**
  * Decides which workers run under {@code SCHED_IDLE}. Linux treats a core that runs such a thread as free, and preempts

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import org.mailrewind.model.CpuTimes;
+import org.mailrewind.raft.concurrent.CpuTimes;
 import org.mailrewind.shard.undo.pacing.IdlePolicyController.CpuUsage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.mailrewind.model.CpuTimes;
+import org.mailrewind.raft.concurrent.CpuTimes;
 import org.mailrewind.shard.undo.pacing.IdlePolicyController.CpuUsage;
 
 class IdlePolicyControllerTest implements IdlePolicyController.Worker {

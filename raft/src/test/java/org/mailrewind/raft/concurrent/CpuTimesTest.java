@@ -1,4 +1,4 @@
-package org.mailrewind.model;
+package org.mailrewind.raft.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.mailrewind.model;
+package org.mailrewind.raft.concurrent;
 
 import java.io.IOException;
 import java.math.BigInteger;
