@@ -19,6 +19,8 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.Guard;
+import org.mailrewind.model.Message;
 
 /**
  * INBOX holds the UIDs 1 to 3, which were never fetched, and is selected. {@code CUTOVER} moves UID 2 to Archive.
@@ -75,6 +77,8 @@ class StaleSessionTest {
     @ValueSource(
             strings = {
                 "CUTOVER; NOOP; UID MOVE 1:3 Sent",
+                "CUTOVER; NOOP; SELECT INBOX; UID MOVE 1:3 Sent",
+                "CUTOVER; NOOP; SELECT Sent; SELECT INBOX; UNSELECT; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID SEARCH ALL; UID MOVE 1:3 Sent",
                 "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
                 "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3"
@@ -87,6 +91,7 @@ class StaleSessionTest {
     @ValueSource(
             strings = {
                 "CUTOVER; MOVE 1:3 Sent",
+                "CUTOVER; CLOSE; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3",
@@ -295,6 +300,37 @@ class StaleSessionTest {
                 .containsExactly(expectedResponse);
     }
 
+    @ParameterizedTest
+    @CsvSource({"SEARCH NOT 2:*, * SEARCH 1", "UID SEARCH NOT *, * SEARCH 1 2", "SEARCH NOT 2:3, * SEARCH 1 4"})
+    void searchWithTheLastSequenceNumberMatchesOnlyAnnouncedMessages(String command, String expectedResponse)
+            throws IOException {
+        SERVER.deliver(address, "fourth");
+
+        assertThat(client.run(command)).contains(expectedResponse);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID STORE 3:* +FLAGS \\Deleted; EXPUNGE", "UID MOVE 3:* Drafts"})
+    void writeFromAnExpungedUidToStarReachesAnUnannouncedMessage(String commands) throws IOException {
+        client.run("UID MOVE 3 Drafts");
+        SERVER.deliver(address, "message 4");
+
+        assertThat(runAndListMessages(commands)).isEqualTo("INBOX 1, INBOX 2");
+    }
+
+    @Test
+    void repeatedDeletionsOfTwoRepairedFoldersSucceed() throws IOException {
+        client.run("CREATE A");
+        client.run("CREATE B");
+        SERVER.cutOver(address, "INBOX", UidSet.of(1), message -> addGuard(message.withFolder("A")));
+        SERVER.cutOver(address, "INBOX", UidSet.of(2), message -> addGuard(message.withFolder("B")));
+
+        assertThat(client.exchange("DELETE A").getLast()).startsWith("t NO [CANNOT]");
+        assertThat(client.exchange("DELETE B").getLast()).startsWith("t NO [CANNOT]");
+        assertThat(client.exchange("DELETE A").getLast()).startsWith("t OK");
+        assertThat(client.exchange("DELETE B").getLast()).startsWith("t OK");
+    }
+
     @Test
     void sessionEndsOnceAnotherFolderHasTheSelectedName() throws IOException {
         other.run("CREATE Work");
@@ -377,6 +413,10 @@ class StaleSessionTest {
         client.run("SEARCH RETURN (SAVE) HEADER X-Mailrewind-Follow-Up \"\"");
         List<String> lines = client.run("FETCH $ BODY.PEEK[1]");
         return String.join("\n", lines.subList(0, lines.size() - 1));
+    }
+
+    private static Message addGuard(Message message) {
+        return message.withGuard(Guard.startAt(message, false));
     }
 
     private void cutOver() {

@@ -35,8 +35,7 @@ final class FolderCommands {
         return session -> {
             DeleteFolderRequest.Builder request = DeleteFolderRequest.newBuilder()
                     .setName(name)
-                    .setSparesRepairedMail(!name.equals(session.getRefusedDeletion()));
-            session.setRefusedDeletion("");
+                    .setSparesRepairedMail(!session.removeRefusedDeletion(name));
             try {
                 MailboxResponse response;
                 do {
@@ -45,7 +44,9 @@ final class FolderCommands {
                     request.setFolderId(response.getFolderId()).clearSparesRepairedMail();
                 } while (response.getResumeUid() != 0);
             } catch (RefusedException e) {
-                session.setRefusedDeletion(e.getCode() == FailureCode.FAILURE_CODE_NOT_PERMITTED ? name : "");
+                if (e.getCode() == FailureCode.FAILURE_CODE_NOT_PERMITTED) {
+                    session.addRefusedDeletion(name);
+                }
                 throw e;
             }
             return "Done";

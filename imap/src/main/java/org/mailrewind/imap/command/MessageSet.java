@@ -26,7 +26,7 @@ record MessageSet(SequenceSet set, boolean byUid) {
         FolderView view = getCheckedView(session);
         // A `*` that follows announced UIDs keeps its value: the client cannot mean mail that it does not know of.
         boolean namesUnannouncedUids = set.hasStar()
-                ? !set.starBounds().isEmpty() && set.starBounds().getFirst(0) >= view.getUidNext()
+                ? !set.starBounds().isEmpty() && set.starBounds().getFirst(0) > view.getLastUid()
                 : !set.ranges().startingAt(view.getUidNext()).isEmpty();
         if (byUid && namesUnannouncedUids) {
             // The client may have learned these UIDs on another connection.

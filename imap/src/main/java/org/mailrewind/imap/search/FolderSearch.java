@@ -53,6 +53,10 @@ public final class FolderSearch {
         this.session = session;
         this.folder = session.getSelectedFolder();
         this.tracksModseqs = tracksModseqs;
+        if (keys.stream().anyMatch(SearchKey::usesLastSequenceNumber)) {
+            // `*` is the last announced message, so the result must not include a later one.
+            searchedUids = UidSet.ALL.between(1, folder.getView().getUidNext() - 1);
+        }
         keys.forEach(this::addKey);
         if (!metadataKeys.isEmpty() || (tracksModseqs && contentKeys.isEmpty())) {
             addPass(new SearchKey.And(metadataKeys));

@@ -50,6 +50,17 @@ public sealed interface SearchKey {
         }
     }
 
+    /** Returns whether a set of sequence numbers in this key has {@code *}. */
+    default boolean usesLastSequenceNumber() {
+        return switch (this) {
+            case And and -> and.operands().stream().anyMatch(SearchKey::usesLastSequenceNumber);
+            case Or or -> or.left().usesLastSequenceNumber() || or.right().usesLastSequenceNumber();
+            case Not not -> not.operand().usesLastSequenceNumber();
+            case InSet inSet -> !inSet.byUid() && inSet.set().hasStar();
+            case Condition _, FieldCondition _, Recent _, HasFlag _ -> false;
+        };
+    }
+
     /** Returns how much of each email the evaluation may read. */
     default ContentScope getScope() {
         return switch (this) {

@@ -49,6 +49,15 @@ public final class FolderView {
         return uidNext;
     }
 
+    /** Returns the highest UID in the view, or zero if it is empty. */
+    public long getLastUid() {
+        return uids.getLast();
+    }
+
+    UidBitmap getExpungedUids() {
+        return expungedUids;
+    }
+
     public boolean contains(long uid) {
         return uids.contains(uid);
     }

@@ -3,6 +3,7 @@ package org.mailrewind.imap.session;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public final class Session {
     private static final String MAILBOX_CAPABILITIES = " NAMESPACE UNSELECT CHILDREN UIDPLUS MOVE SPECIAL-USE ESEARCH"
             + " SEARCHRES LIST-EXTENDED LIST-STATUS STATUS=SIZE CONDSTORE QRESYNC OBJECTID QUOTA QUOTA=RES-STORAGE"
             + " UTF8=ACCEPT APPENDLIMIT=";
+
+    /** The heap that a string in a hash set uses, without its characters. */
+    private static final int NAME_OVERHEAD_BYTES = 96;
 
     /** What all sessions of a server share. */
     public record Services(
@@ -37,12 +41,13 @@ public final class Session {
     private final Set<Extension> extensions = EnumSet.noneOf(Extension.class);
     private final IdleWatcher idleWatcher = new IdleWatcher(this);
     private final PendingMoves pendingMoves = new PendingMoves();
+    private final ReportedExpunges reportedExpunges = new ReportedExpunges();
     private @Nullable MailboxAccess mailbox;
     private @Nullable SelectedFolder selectedFolder;
     private boolean closing;
 
-    /** The folder of the latest DELETE if the shard did not permit it, or the empty string. */
-    private String refusedDeletion = "";
+    /** The names of the folders whose latest DELETE the shard did not permit. */
+    private final Set<String> refusedDeletions = new HashSet<>();
 
     public Session(Services services, Transport transport) {
         this.services = services;
@@ -75,12 +80,13 @@ public final class Session {
         return pendingMoves;
     }
 
-    public String getRefusedDeletion() {
-        return refusedDeletion;
+    /** Returns whether the latest DELETE of {@code folderName} was refused, and removes that record. */
+    public boolean removeRefusedDeletion(String folderName) {
+        return refusedDeletions.remove(folderName);
     }
 
-    public void setRefusedDeletion(String folderName) {
-        refusedDeletion = folderName;
+    public void addRefusedDeletion(String folderName) {
+        refusedDeletions.add(folderName);
     }
 
     public String getCapabilities() {
@@ -128,20 +134,29 @@ public final class Session {
 
     public SelectedFolder selectFolder(OpenedFolder folder, boolean readOnly) {
         selectedFolder = new SelectedFolder(this, folder, readOnly);
+        reportedExpunges.restoreExpunges(selectedFolder.getView());
         pendingMoves.recordSelect(selectedFolder.getView());
         selectedFolder.claimRecent(1);
         return selectedFolder;
     }
 
     public void unselectFolder() {
+        if (selectedFolder != null) {
+            reportedExpunges.saveExpunges(selectedFolder.getView());
+        }
         selectedFolder = null;
     }
 
-    /** Reserves the memory of the folder's state and of the pending moves, or ends the session. Call it between commands. */
+    /** Reserves the memory of the session's folder state, or ends the session. Call it between commands. */
     public void reserveState() {
+        long refusedDeletionBytes = refusedDeletions.stream()
+                .mapToLong(name -> NAME_OVERHEAD_BYTES + 2L * name.length())
+                .sum();
         try {
-            resources.holdState(
-                    pendingMoves.estimateBytes() + (selectedFolder == null ? 0 : selectedFolder.estimateBytes()));
+            resources.holdState(pendingMoves.estimateBytes()
+                    + reportedExpunges.estimateBytes()
+                    + refusedDeletionBytes
+                    + (selectedFolder == null ? 0 : selectedFolder.estimateBytes()));
         } catch (OverloadedException _) {
             close("[UNAVAILABLE] Server has no free memory for the state of this session; try again later");
         }

@@ -62,6 +62,10 @@ public final class UidBitmap {
         }
     }
 
+    void addAll(UidBitmap other) {
+        bitmap.or(other.bitmap);
+    }
+
     public void removeAll(UidSet uids) {
         for (int i = 0; i < uids.getRangeCount(); i++) {
             bitmap.remove(uids.getFirst(i), uids.getLast(i) + 1);
