@@ -26,13 +26,20 @@ final class EmailMessageSearch {
     private record Remainder(long count, long idXor) {}
 
     private final StoredMailbox mailbox;
+    private final Comparator<Folder> scanOrder;
     private final Map<EmailId, Remainder> remainders = new HashMap<>();
     private final LongSet foundIds = new LongOpenHashSet();
     private Consumer<StoredMessage> visitor = _ -> {};
     private long remainingRowCount;
 
     EmailMessageSearch(StoredMailbox mailbox, Set<EmailId> emailIds) {
+        this(mailbox, emailIds, (_, _) -> 0);
+    }
+
+    /** {@code scanOrder} decides which messages a bounded scan finds, so it must not change for existing log entries. */
+    EmailMessageSearch(StoredMailbox mailbox, Set<EmailId> emailIds, Comparator<Folder> scanOrder) {
         this.mailbox = mailbox;
+        this.scanOrder = scanOrder;
         for (EmailId emailId : emailIds) {
             StoredEmail email = mailbox.emails.find(emailId);
             if (email != null && email.usage().messageCount() > 0) {
@@ -59,7 +66,11 @@ final class EmailMessageSearch {
         knownMessages.forEach(this::addMessage);
         List.copyOf(remainders.keySet()).forEach(this::findByIds);
         remainingRowCount = maxScannedRowCount;
-        for (Folder folder : remainders.isEmpty() ? List.<Folder>of() : mailbox.folders.listAll()) {
+        if (remainders.isEmpty()) {
+            return;
+        }
+        for (Folder folder :
+                mailbox.folders.listAll().stream().sorted(scanOrder).toList()) {
             if (folder.getMessageCount() > 0
                     && !mailbox.messages.visit(folder.id, 1, Folder.MAX_UID, this::visitMessage)) {
                 break;

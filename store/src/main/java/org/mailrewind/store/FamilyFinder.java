@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,12 +67,15 @@ public final class FamilyFinder {
                 search -> search.findMessages(members, MAX_SCANNED_ROW_COUNT));
     }
 
-    /** Returns a live message of the email that satisfies {@code predicate}, or null. It tries the first one before any scan. */
+    /**
+     * Returns a live message of the email that satisfies {@code predicate}, or null. It tries the first one before any scan, and
+     * scans the smallest folders first, so that one large folder cannot use up {@link #MAX_SCANNED_ROW_COUNT}.
+     */
     public @Nullable StoredMessage findMessage(EmailId id, Predicate<StoredMessage> predicate) {
         StoredMessage first = mailbox.messages.find(MessageId.of(id.value(), 0));
         return first != null && predicate.test(first)
                 ? first
-                : new EmailMessageSearch(mailbox, Set.of(id))
+                : new EmailMessageSearch(mailbox, Set.of(id), Comparator.comparingLong(Folder::getMessageCount))
                         .findMessages(List.of(), MAX_SCANNED_ROW_COUNT).stream()
                                 .filter(predicate)
                                 .findFirst()

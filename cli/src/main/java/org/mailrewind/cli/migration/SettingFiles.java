@@ -1,6 +1,7 @@
 package org.mailrewind.cli.migration;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -8,10 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FolderNames;
 
@@ -31,6 +35,11 @@ public final class SettingFiles {
 
     /** Courier writes these entries for a folder that is not shared. */
     private static final String DEFAULT_ACL_ENTRY_PATTERN = "(owner|administrators)\\s.*";
+
+    /** {@link Files#newDirectoryStream(Path, String)}. Tests replace it, since permissions do not restrict root. */
+    interface DirectoryOpener {
+        DirectoryStream<Path> openDirectory(Path directory, String glob) throws IOException;
+    }
 
     private final NavigableMap<Path, Boolean> scripts = new TreeMap<>();
     private final NavigableMap<Path, String> omittedFiles = new TreeMap<>();
@@ -61,6 +70,10 @@ public final class SettingFiles {
 
     /** Searches the tree at {@code start} and, if that is the Maildir of a home directory, the usual files beside it. */
     public void addFiles(Path start) throws IOException {
+        addFiles(start, Files::newDirectoryStream);
+    }
+
+    void addFiles(Path start, DirectoryOpener opener) throws IOException {
         this.start = start;
         addTree(start);
         Path directory = start.toAbsolutePath().normalize();
@@ -68,16 +81,26 @@ public final class SettingFiles {
             for (String name : EFFECTS_BY_FILE_NAME.keySet()) {
                 addFile(directory.resolveSibling(name));
             }
-            try (DirectoryStream<Path> siblings =
-                    Files.newDirectoryStream(directory.resolveSibling("."), "{sieve,*.sieve}")) {
-                for (Path sibling : siblings) {
-                    if (Files.isDirectory(sibling)) {
-                        addTree(sibling.normalize());
-                    } else {
-                        addFile(sibling.normalize());
-                    }
+            for (Path sibling : listScriptPaths(directory.resolveSibling("."), opener)) {
+                if (Files.isDirectory(sibling)) {
+                    addTree(sibling.normalize());
+                } else {
+                    addFile(sibling.normalize());
                 }
             }
+        }
+    }
+
+    /** Returns the conventional paths, which need not exist, if {@code homeDirectory} has no read permission. */
+    private static List<Path> listScriptPaths(Path homeDirectory, DirectoryOpener opener) throws IOException {
+        try (DirectoryStream<Path> entries = opener.openDirectory(homeDirectory, "{sieve,*.sieve}")) {
+            List<Path> paths = new ArrayList<>();
+            entries.forEach(paths::add);
+            return paths;
+        } catch (AccessDeniedException _) {
+            return Stream.concat(Stream.of("sieve"), ACTIVE_SCRIPT_FILES.stream())
+                    .map(homeDirectory::resolve)
+                    .toList();
         }
     }
 

@@ -17,6 +17,7 @@ import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.store.FamilyFinder;
 
 /** A family is the same for a live write, a preview, a verification, and a replay from any rewind point. */
 class FamilyLinksTest extends UndoFixture {
@@ -193,6 +194,28 @@ class FamilyLinksTest extends UndoFixture {
         call(Requests.copy(selectAll("Archive"), "Trash"));
 
         assertThat(call(request).getPlaced().getUidsList()).hasSize(1);
+    }
+
+    @Test
+    void repeatedImportFindsCopiesBesideAFolderAboveTheScanLimit() {
+        MailboxRequest.Builder request = upload("INBOX", "contract");
+        request.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(request.setOperationId(1));
+        // These folders have higher ids than Archive.
+        call(Requests.createFolder("Work"));
+        call(Requests.createFolder("Taxes"));
+        call(Requests.copy(selectAll("INBOX"), "Work"));
+        call(Requests.copy(selectAll("INBOX"), "Taxes"));
+        emptyFolder("INBOX");
+        call(upload("Archive", "filler"));
+        while (readMailbox(
+                        ADDRESS, mailbox -> mailbox.getFolders().get("Archive").getMessageCount())
+                <= FamilyFinder.MAX_SCANNED_ROW_COUNT) {
+            call(Requests.copy(selectAll("Archive"), "Archive"));
+        }
+
+        assertThat(call(request).getPlaced().getUidsList()).isEmpty();
     }
 
     private void startImport(long operationId) {
