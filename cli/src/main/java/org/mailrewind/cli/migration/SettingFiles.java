@@ -69,6 +69,7 @@ public final class SettingFiles {
     }
 
     /** Searches the tree at {@code start} and, if that is the Maildir of a home directory, the usual files beside it. */
+    @SuppressWarnings("StreamResourceLeak") // listScriptPaths closes the stream.
     public void addFiles(Path start) throws IOException {
         addFiles(start, Files::newDirectoryStream);
     }
