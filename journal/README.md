@@ -15,6 +15,7 @@ Each patch applies to the commit that it or its entry names.
 - [Continuous backup](design/cluster-backup.md)
 - [The cluster's time](design/cluster-time.md)
 - [Replay in proportion to the damage](design/columnar-segments.md)
+- [The commit's cost per changed mailbox, for release 0.5.0](design/commit-cost-0.5.0.md)
 - [The remaining cost of the commit](design/commit-cost.md)
 - [Comparing the undo of two builds](design/comparing-undo-builds.md)
 - [Testing the modules concurrently](design/concurrent-tests.md)
@@ -44,12 +45,14 @@ Each patch applies to the commit that it or its entry names.
 - [The full size, for release 0.4.0](design/full-size-0.4.0.md)
 - [Storing guards, and numbering cutovers](design/guards.md)
 - [100,000 idle connections](design/idle-connections.md)
+- [Giving an undo the cores that clients leave](design/idle-workers.md)
 - [IMAP: changes that a session cannot report yet](design/imap-held-back-changes.md)
 - [IMAP sessions: threads, views and round trips](design/imap-sessions.md)
 - [What an import treats as the same message, folder state and address](design/import-identity.md)
 - [Incident detection](design/incident-detection.md)
 - [Commands on a large mailbox, and the start of a command](design/large-mailbox-commands.md)
 - [Cutting over a very large or very busy mailbox](design/large-mailbox.md)
+- [Balancing leaders](design/leader-balancing.md)
 - [Numbers reserved for feature level 4](design/level-4-numbers.md)
 - [Feature level 5: reserved numbers, and what a gap ends](design/level-5-numbers.md)
 - [Duplicates that the undo rules accept](design/listed-duplicates.md)
@@ -74,6 +77,7 @@ Each patch applies to the commit that it or its entry names.
 - [Checks of release 0.4.0](design/release-checks-0.4.0.md)
 - [The cost of replaying a mailbox](design/replay-cost.md)
 - [Header parsing in a replay](design/replay-header-parsing.md)
+- [Halving the replay's cost per verb](design/replay-per-verb-0.5.0.md)
 - [Reading a window sequentially](design/replay-segments.md)
 - [Comparing replicas](design/replica-comparison.md)
 - [Replica sets](design/replica-sets.md)
@@ -106,8 +110,10 @@ Each patch applies to the commit that it or its entry names.
 - [Where the undo rules needed a decision](design/undo-rule-decisions.md)
 - [Java tests whose expected results changed with rules version 4](design/undo-rules-changed-tests.md)
 - [Implementing version 2 of the undo rules](design/undo-rules-version-2.md)
+- [The undo's speed in 0.5.0, on separate machines](design/undo-speed-0.5.0.md)
 - [Speed work that was not applied](design/undo-speed-after-0.2.0.md)
 - [Keeping clients fast during an undo](design/undo-throttle.md)
+- [Who does an undo's work](design/undo-work-distribution.md)
 - [Unmerged patches](design/unmerged-work.md)
 - [Checking the upgrade to 0.4.0](design/upgrade-check-0.4.0.md)
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
@@ -153,12 +159,14 @@ Each patch applies to the commit that it or its entry names.
 - [L11: the library counts a configuration entry's write in a later term](bugs/L11-outdated-configuration-callback.md)
 - [L12: unread mail in a translated Gmail export was imported as read](bugs/L12-translated-gmail-labels.md)
 - [L3, L4, H10 and H2: a replica cannot tell a restored disk from a current one](bugs/L3-L4-H10-H2-restored-or-current-disk.md)
+- [L3, L4, replication-1, snapshot-1: the backup or a front-end shows a restore that no replica can](bugs/L3-L4-replication-1-backup-shows-a-restore.md)
 - [L3: two emptied disks lose mail without a warning](bugs/L3-two-emptied-disks.md)
 - [A replica and its copy outvoted the correct one (L5)](bugs/L5-copy-outvotes-correct-replica.md)
 - [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
 - [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
 - [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
 - [Writes to retired UIDs got OK without effect (L9, expired-uid)](bugs/L9-expired-uid-writes-without-effect.md)
+- [A queued move skipped a retired UID inside its range (L9)](bugs/L9-retired-uid-inside-a-range.md)
 - [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
 - [S2: one client tries another password on each of many logins](bugs/S2-guesses-on-many-logins.md)
 - [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
@@ -189,8 +197,10 @@ Each patch applies to the commit that it or its entry names.
 - [A leader change ended the pause of an adopted commit (adopt-4)](bugs/adopt-4-leader-change-ends-pause.md)
 - [Refusals of a filter and of add-node were not stored under their key (adopt-5)](bugs/adopt-5-refusals-are-not-stored.md)
 - [Status showed port 0 for an absent listener (adopt-6)](bugs/adopt-6-status-shows-port-0.md)
+- [Rescans failed on a current rspamd, and committed verdicts that a scan would not give (assumptions-10, -11, -12, rescore-sample, stale-scan)](bugs/assumptions-10-11-12-rescore-sample-stale-scan.md)
 - [assumptions-5, -6, -7, lead 4: real S3 servers, and transient errors in a restore](bugs/assumptions-5-6-7-s3-servers.md)
 - [assumptions-8: `include :once` ran the active script again](bugs/assumptions-8-include-once.md)
+- [Cancelling an import removed what a later import had counted as existing (audit-2, audit-3, audit-6, rest of tools-1)](bugs/audit-2-3-6-later-import-relies-on-removed-mail.md)
 - [A restore picked the wrong files of deleted mail (backup-1, backup-2)](bugs/backup-1-2-restore-picks-wrong-files.md)
 - [An import that was repeated after the upgrade duplicated moved mail (backup-3)](bugs/backup-3-import-rerun-after-upgrade.md)
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
@@ -208,11 +218,13 @@ Each patch applies to the commit that it or its entry names.
 - [Cancelling an upload lost the discarded email that it duplicated](bugs/cancelled-upload-of-discarded-mail.md)
 - [`CertificateExpiring` looked only at the leaf certificate](bugs/certificate-expiry-ignores-chain.md)
 - [The fault checker ignored an expunge of a current UID](bugs/checker-expunge-after-two-cutovers.md)
+- [A bug script failed in CI: its first delivery was not repeated](bugs/ci-first-delivery.md)
 - [client-1: cancelling a RENAME or DELETE changes the folder's UIDVALIDITY (open)](bugs/client-1-cancelled-rename-changes-uidvalidity.md)
 - [A session showed a folder that an undo had created again as empty (client-2)](bugs/client-2-replaced-folder-stays-empty.md)
 - [client-3, relay-2 and client-4: the socketmap's answer differed from that of RCPT](bugs/client-3-4-socketmap-differs-from-rcpt.md)
 - [client-5: an invalid header name refused a user's whole script](bugs/client-5-invalid-header-name.md)
 - [client-6, client-7: `SEARCH` and `*` miss a new message, and folder names are not normalized (open)](bugs/client-6-7-unannounced-messages-and-folder-names.md)
+- [`SEARCH` and `*` ignored new mail, and folder names were not NFC (client-6, client-7)](bugs/client-6-7-unannounced-messages-and-nfc.md)
 - [client-8: a failed script tracked its `duplicate` id](bugs/client-8-failed-script-tracks-id.md)
 - [With a full spool disk, reads of a large email closed the connection (clients-5)](bugs/clients-5-full-spool-closes-reads.md)
 - [clients-6: BODYSTRUCTURE of one email froze IMAP for other users](bugs/clients-6-mime-scan-stalls-frontend.md)
@@ -221,6 +233,7 @@ Each patch applies to the commit that it or its entry names.
 - [The console hid why a mailbox was not repaired, and Retry dropped the notice's wording](bugs/console-oversized-and-retry.md)
 - [Copies of misfiled mail were lost or doubled between a revert and the next repair](bugs/copies-around-a-revert.md)
 - [copy-1 and copy-2: the inode record at a node's start](bugs/copy-1-2-inode-record-at-start.md)
+- [Reading a large COPY's record took quadratic time](bugs/copy-slice-merge.md)
 - [core-1: a second undo removed an email's only remaining message](bugs/core-1-second-undo-removes-remaining-copy.md)
 - [core-2: `--skip` accepted an alias or an unknown address](bugs/core-2-skip-accepts-alias.md)
 - [core-3: one shard's retention budget blocked the undo of a mailbox on another shard](bugs/core-3-scoped-undo-and-other-shards.md)
@@ -230,8 +243,10 @@ Each patch applies to the commit that it or its entry names.
 - [An expunged stale copy returns beside a copy that the undo kept (cycle-3, open)](bugs/cycle-3-stale-copy-beside-kept-copy.md)
 - [A paged COPY drops `\Deleted` from a live message's copy (cycle-4, open)](bugs/cycle-4-copy-drops-deleted-flag.md)
 - [damage-1 to damage-5: the automatic placeholder destroys recoverable bytes](bugs/damage-1-to-4-placeholders.md)
+- [damaged-block: later checkpoints reused a damaged block of the backup](bugs/damaged-block-reused-by-checkpoints.md)
 - [A returned shard committed its earlier replay](bugs/degraded-1-returned-shard-commits-earlier-replay.md)
 - [A returned shard reclaimed the history of an open undo](bugs/degraded-2-returned-shard-reclaims-open-undo.md)
+- [A `DELETE` removed mail that a cutover had just returned, and a cancellation did nothing](bugs/deletion-of-a-repaired-folder-and-of-a-reclaimed-mailbox.md)
 - [delivery-1, delivery-2: a regex key with U+1C80 never finished compiling](bugs/delivery-1-delivery-2-regex-case-folding.md)
 - [delivery-10, delivery-18: slow body tests kept an email from ever being delivered](bugs/delivery-10-18-slow-body-tests.md)
 - [delivery-11, W16: a delivery applied with test results that were no longer true](bugs/delivery-11-W16-stale-verdict.md)
@@ -269,6 +284,9 @@ Each patch applies to the commit that it or its entry names.
 - [fence-3: `force-recover` passes over a database whose Raft directory is lost](bugs/fence-3-state-without-term.md)
 - [A follow-up notice said "moved from Bin to Bin"](bugs/follow-up-moved-to-the-same-folder.md)
 - [followup-1 to -6: gaps in the fixes of imports and slow filters](bugs/followup-1-to-6-gaps-of-later-fixes.md)
+- [full-1, full-5: leaders moved all the time, and the status gave an old reason](bugs/full-1-full-5-leadership-churn.md)
+- [full-2: after a crash of all nodes, some shards were stopped for a minute](bugs/full-2-restart-of-all-nodes.md)
+- [`alias list` and `undo report --unchanged` took minutes with 2 million mailboxes (full-3)](bugs/full-3-listings-that-walk-all-mailboxes.md)
 - [Holes in the fix of recoveries (gaps-1, gaps-3 to gaps-7)](bugs/gaps-1-3-4-5-6-7-side-effects-of-history-gaps.md)
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
@@ -301,6 +319,7 @@ Each patch applies to the commit that it or its entry names.
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
 - [Four results of the rules that had become limits (keeps-less, first-home, lost-intent, undo-order)](bugs/keeps-less-first-home-lost-intent-undo-order.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
+- [leader-1: a follower with a full disk kept moves between other nodes from ending](bugs/leader-1-full-follower-blocks-moves.md)
 - [`mailbox restore` ignored the repairs in force (ledger-4, rewind-3, -4, -7, restore-one, web-16, web-23, tools-7, stress-11, lead 10)](bugs/ledger-4-restore-ignores-repairs.md)
 - [limits-1, limits-9, limits-3, limits-4, H7: parsers used more memory than was reserved](bugs/limits-1-limits-9-limits-3-limits-4-H7-parser-memory.md)
 - [limits-10, H5, limits-11: large cutovers ended nodes or could not commit](bugs/limits-10-H5-limits-11-large-cutovers.md)
@@ -329,6 +348,7 @@ Each patch applies to the commit that it or its entry names.
 - [A group's unprotected message, and two faults of retired UIDs (model-1 to model-4)](bugs/model-1-to-4-groups-and-retired-uids.md)
 - [A purge's dry run counted mail that returns instead (model-5)](bugs/model-5-dry-run-counts-returning-mail.md)
 - [A return to INBOX outlasts the revert of its repair (model-6, open)](bugs/model-6-return-outlasts-revert.md)
+- [model-copy: a move by COPY leaves an extra copy in the model (open)](bugs/model-copy.md)
 - [A start erased a database that did not open (open-1)](bugs/open-1-corrupt-database-is-erased.md)
 - [An export omitted mail that moved during the run (operator-1)](bugs/operator-1-export-omits-moved-mail.md)
 - [Alerts stayed silent in the outages that they name](bugs/operator-10-11-silent-alerts.md)
@@ -360,6 +380,8 @@ Each patch applies to the commit that it or its entry names.
 - [outbox-8, outbox-10, lead 13, assumptions-2, assumptions-4, plain-relay: the SMTP client departed from the RFCs](bugs/outbox-8-10-smtp-client.md)
 - [outbox-9, assumptions-3, assumptions-9: a user's script gave the wrong result](bugs/outbox-9-assumptions-3-9-script-results.md)
 - [oversized and omitted-shard: history expired before it was repaired](bugs/oversized-omitted-shard-history-expires.md)
+- [pace-1: a commit that continues under an upgraded leader loses its totals](bugs/pace-1-totals-lost-during-an-upgrade.md)
+- [pace-2: the window of cutover commands fills a slow link](bugs/pace-2-cutover-window-fills-a-slow-link.md)
 - [A paged COPY that meets a deleted folder or a full disk](bugs/paged-copy-deleted-folders-and-full-disks.md)
 - [A COPY of at most 500 messages stayed partial after a short outage (pages-1)](bugs/pages-1-short-copy-is-partial.md)
 - [Defects of the paging and forwarding fixes (paging-1 to paging-6)](bugs/paging-1-to-6-review-of-the-imap-fixes.md)
@@ -409,6 +431,7 @@ Each patch applies to the commit that it or its entry names.
 - [A reinstated notice lost `$UndoNotice`](bugs/reinstated-notice-loses-keyword.md)
 - [relay-1: a relay's connection limit cut a node to 10 emails per second](bugs/relay-1-connection-limit-stalls-outbox.md)
 - [relay-3, relay-4: an undo returned a refused forward that the user had deleted](bugs/relay-3-4-fallback-message-differs-by-timeline.md)
+- [mtu-reelection: a node that could not replicate won one election after another](bugs/repeated-election-without-replication.md)
 - [A retry of an adopted commit blocked all undos (replay-1)](bugs/replay-1-retried-adopted-commit.md)
 - [Misfiled mail was lost or doubled around its pending return (replay-2 to replay-7)](bugs/replay-2-to-7-pending-returns.md)
 - [Each flag write visited every copy of its email (replay-family, guard-2)](bugs/replay-family-guard-2-flag-writes.md)
@@ -424,6 +447,7 @@ Each patch applies to the commit that it or its entry names.
 - [replication-8 and recovery-8: a leader change during an install starts a loop](bugs/replication-8-recovery-8-install-loop.md)
 - [A mailbox's report omitted scripts and outgoing mail](bugs/report-omits-scripts.md)
 - [reports-1, reports-2, reports-3, assumptions-13: mailboxes and subjects were handled by patterns](bugs/reports-1-3-addresses-by-pattern.md)
+- [Commands gave wrong answers, or succeeded without effect (reports-4, reports-9, outbox-7, outbox-13, upgrade-6, audit-1, silent-scope)](bugs/reports-4-9-outbox-7-13-upgrade-6-audit-1-silent-scope.md)
 - [reports-6, -7, -8: ordinary backup settings were refused, or ended with a stack trace](bugs/reports-6-7-8-backup-settings.md)
 - [A rescan logged text of an email's header](bugs/rescan-logs-header-text.md)
 - [A rescore gave other scores than a scan](bugs/rescore-differs-from-scan.md)
@@ -455,11 +479,13 @@ Each patch applies to the commit that it or its entry names.
 - [scan-1: rspamd skipped checks above the spam threshold](bugs/scan-1-truncated-scans.md)
 - [The check of an undo's scope was slow, and needed every named shard](bugs/scope-check-of-an-undo.md)
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
+- [Evicted replay segments were not rebuilt (segment-eviction)](bugs/segment-eviction.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
 - [shared-damage and record-2: one damaged email stops its shard](bugs/shared-damage-placeholder.md)
 - [Repeated `DAMAGED_BODIES` faults destroy every copy of a body, and its shard stops](bugs/shared-damage.md)
 - [`sieve get` escaped line breaks (sieve-1)](bugs/sieve-get-escaped-line-breaks.md)
+- [single-copy: a lossy recovery kept mail, but no other lost write](bugs/single-copy-kept-changes.md)
 - [snapshot-1, L3, L4 and replication-1: further evidence of a restore](bugs/snapshot-1-L3-L4-further-evidence-of-a-restore.md)
 - [snapshot-1: a process that resumes from a memory snapshot](bugs/snapshot-1-resumed-process.md)
 - [space-1, space-2 and space-3: the retention budget and an operator's purges and deletions](bugs/space-1-2-3-retention-budget-and-operations.md)
@@ -483,6 +509,7 @@ Each patch applies to the commit that it or its entry names.
 - [stress-3, stress-4, stress-7, slow-filter: slow scripts delayed everyone, and their own mail for ever](bugs/stress-3-4-7-slow-scripts.md)
 - [stress-6, record-5: a low disk stopped the backup, and a full one stopped reads](bugs/stress-6-record-5-low-disk-checkpoints.md)
 - [stress-8: replaced scripts escaped the retention budget](bugs/stress-8-filter-rows-escape-budget.md)
+- [Open undos filled the heap with family tries (swift-1)](bugs/swift-1-tries-fill-heap.md)
 - [sync-1: data that only the page cache holds passes for durable](bugs/sync-1-page-cache-after-failed-sync.md)
 - [Cancelling an import removed what a later import had confirmed (tools-1)](bugs/tools-1-cancelled-import-removes-confirmed-mail.md)
 - [tools-1: a node under another spelling of its address deletes its replicas](bugs/tools-1-changed-address.md)
@@ -493,7 +520,7 @@ Each patch applies to the commit that it or its entry names.
 - [An import gave folders wrong names (tools-4, tools-6)](bugs/tools-4-6-import-misnames-folders.md)
 - [tools-5: an export during a move by COPY held only the source, marked `\Deleted`](bugs/tools-5-export-has-later-flags.md)
 - [The admin API ignored some bodies, and `set-password` changed its input](bugs/tools-7-8-unchecked-input.md)
-- [tools-8: a deleted mailbox's aliases deliver to the next owner of its address (open)](bugs/tools-8-aliases-outlive-their-mailbox.md)
+- [A deleted mailbox's aliases delivered to the next owner of its address (tools-8)](bugs/tools-8-aliases-outlive-their-mailbox.md)
 - [tools-9: with a stopped shard, an undo refuses snapshots, some cancellations and `--skip` (open)](bugs/tools-9-stopped-shard-blocks-undo-options.md)
 - [A returning coordinator deleted a recovered shard (topology-1)](bugs/topology-1-returning-coordinator.md)
 - [Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)](bugs/trash-1-to-6-return-folders.md)
@@ -507,6 +534,7 @@ Each patch applies to the commit that it or its entry names.
 - [undo-9: a rescued message ended twice in INBOX](bugs/undo-9-rescued-message-duplicated.md)
 - [`UndoCyclesIT` failed now and then after pending returns](bugs/undo-cycles-test-lacks-returns.md)
 - [upgrade-1: values of level 4 reached replicas of 0.3.0](bugs/upgrade-1-level-4-values-in-old-logs.md)
+- [Incident detection was silent, or ended incidents that continued (upgrade-3, -4, -5, web-10, web-15)](bugs/upgrade-3-4-5-web-10-15-incident-detection.md)
 - [upload-time, B2, stage-bye, leads 7 and 8: writes during an undo miss P6](bugs/upload-time-stage-bye-write-deadline.md)
 - [vault-1, stress-10: a hung backup directory disabled the admin ports, and then mail](bugs/vault-1-hung-backup-directory.md)
 - [vault-2, vault-8, lead 15, record-3: the backup stopped for good, or without a warning](bugs/vault-2-8-record-3-stopped-backup.md)
@@ -517,6 +545,7 @@ Each patch applies to the commit that it or its entry names.
 - [A gap shortened the stages that were committed after it (vault-9, quorum-4)](bugs/vault-9-quorum-4-gap-shortens-later-stages.md)
 - [The refusal of web-1 was too wide](bugs/web-1-refusal-was-too-wide.md)
 - [The console misreported repairs (web-1 to web-9)](bugs/web-1-to-9-console.md)
+- [The console did something else than it showed (web-11 to -14, web-17 to -22, part of web-24)](bugs/web-11-to-22-console.md)
 - [A cutover left a large COPY partial (wire-1)](bugs/wire-1-cutover-interrupts-copy.md)
 - [wire-2: a rescan counted an MTA's alias as a second recipient](bugs/wire-2-alias-counts-as-recipient.md)
 - [Each sigma spelling of a login had its own guess limit (wire-3)](bugs/wire-3-sigma-spellings-multiply-guesses.md)
@@ -524,13 +553,18 @@ Each patch applies to the commit that it or its entry names.
 - [A password that is not UTF-8 was rejected (wire-5)](bugs/wire-5-password-is-not-utf8.md)
 - [wire-6, wire-7: two valid IMAP commands were refused](bugs/wire-6-7-valid-commands-are-refused.md)
 - [SIGTERM dropped a running request of the admin API (wire-8)](bugs/wire-8-sigterm-drops-admin-request.md)
+- [witness-1: A disk from before a forced recovery serves old mail (open)](bugs/witness-1-disk-from-before-recovery.md)
+- [witness-3: A repeated import duplicated an email in a mailbox with over 200,000 messages](bugs/witness-3-repeated-import-duplicates-in-large-mailbox.md)
+- [witness-6: A Maildir import failed if the home directory could not be listed](bugs/witness-6-import-lists-home-directory.md)
 - [witness-drop: a returning replica erases the last copy of acknowledged mail](bugs/witness-drop.md)
+- [witness-2, -4, -5, -7: Wrong answers from the state of an IMAP session](bugs/witness-imap-session-state.md)
 
 ## Patches
 
 - [adaptive-transfer-rate.patch](patches/adaptive-transfer-rate.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
+- [cutover-prefetch.patch](patches/cutover-prefetch.patch)
 - [full-stop-upgrades.patch](patches/full-stop-upgrades.patch)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
@@ -546,4 +580,5 @@ Each patch applies to the commit that it or its entry names.
 - [store-row-cache.patch](patches/store-row-cache.patch)
 - [time-ordered-blobs.patch](patches/time-ordered-blobs.patch)
 - [undo-speed-after-0.2.0.patch](patches/undo-speed-after-0.2.0.patch)
+- [witness-later-epoch.patch](patches/witness-later-epoch.patch)
 - [write-behind.patch](patches/write-behind.patch)
