@@ -119,6 +119,7 @@ Each patch applies to the commit that it or its entry names.
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
 - [The language of users' scripts, and ManageSieve](design/user-script-language.md)
 - [Where the time goes at full size, in release 0.4.0](design/where-the-time-goes-0.4.0.md)
+- [Where the time goes at full size, after the speed work of 0.5.0](design/where-the-time-goes-0.5.0.md)
 - [Writing rows behind (not merged)](design/write-behind.md)
 
 ## Bugs
@@ -556,8 +557,10 @@ Each patch applies to the commit that it or its entry names.
 - [witness-1: A disk from before a forced recovery serves old mail (open)](bugs/witness-1-disk-from-before-recovery.md)
 - [witness-3: A repeated import duplicated an email in a mailbox with over 200,000 messages](bugs/witness-3-repeated-import-duplicates-in-large-mailbox.md)
 - [witness-6: A Maildir import failed if the home directory could not be listed](bugs/witness-6-import-lists-home-directory.md)
+- [witness-8: a damaged log batch of the backup is not replaced (open)](bugs/witness-8-damaged-log-batch.md)
 - [witness-drop: a returning replica erases the last copy of acknowledged mail](bugs/witness-drop.md)
 - [witness-2, -4, -5, -7: Wrong answers from the state of an IMAP session](bugs/witness-imap-session-state.md)
+- [zone-stall: writes waited 2.5 s after a zone was killed in a commit (open)](bugs/zone-stall.md)
 
 ## Patches
 

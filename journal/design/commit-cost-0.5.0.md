@@ -44,7 +44,7 @@ broke the counts, so a temporary comparison with the stored row ran under `UndoP
   queue ([pace-2](../bugs/pace-2-cutover-window-fills-a-slow-link.md)). The gain on a slow network was computed, not measured.
 - **The window cost latency.** On five separate machines, a854684a committed in 3.5 s instead of 4.5, on other hosts. But the client p99 over the undo was 218 to 242 ms (52 to 88 before it), against 60 to 70 with
   two commands of 1,024 rows, and 300 to 420 ms in the commit's first second. The nodes lacked CPU time, so the window gained nothing there. That run predates the fix of pace-2, whose effect on this is
-  not measured. The window is now limited to 3 commands of 1,024 rows, and [the full-size run](undo-speed-0.5.0.md) has its latency.
+  not measured. The window is now limited to 3 commands of 1,024 rows, and [the full-size run](where-the-time-goes-0.5.0.md) has its latency.
 - One apply thread needs about 0.4 s for such a shard, so it does not bound the last shards.
 - A verb between the replay and the commit adds about 80 µs to its mailbox's cutover (50% of the mailboxes got a delivery).
 - With a hold, a conflict cost an estimated 4 ms over three replicas, or ten cutovers: a hold and a command of its own run code that is cold in the CPU's caches. On real nodes, the urgent

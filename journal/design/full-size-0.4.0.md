@@ -4,7 +4,7 @@
 the standard undo take, and which phase and node decide that? What do a killed node and a slow node add? Release 0.2.0 took 18.7 to 21.3 s,
 and the target is 7 s.
 
-**Result: missed.** The first undo took 17.3 s; docs/reference/performance.md has all four. The build was 54c59a0b with the commit-phase
+**Result: missed.** The first undo took 17.3 s; [all four are below](#all-undos-of-both-series). The build was 54c59a0b with the commit-phase
 changes up to "Keep a small diff from the replay for its cutover". The data was loaded by 347b6960, at 590,000 verbs/s. No mailbox was wrong, no
 command was refused, and `undo verify` passed in 16 s with a node down. The run took 200 core-hours.
 
@@ -63,3 +63,19 @@ refused in three undos, and `undo verify` of the last passed in 29 s. The run to
   hardware thread with a busy tenant would explain it. That was not measured.
 
 **What to change next.** Balance leaders by measured speed, instead of moving all or none of a node's shards. Let a shard with a long queue move during the commit.
+
+## All undos of both series
+
+Before a *cold* undo the nodes restarted, and their page cache was dropped every 5 s. Each series loaded its cluster once, in 15 to 19 minutes. The rows are consecutive undos of the same window, of 502 to 512 million verbs,
+each measured once and followed by a check of all 2 million mailboxes. Each even undo returns to the faulty script. Those that are not cold have a
+warm-up of 30 to 45 s. Brackets give the p99 before the undo.
+
+| Other tenants took, of 8 cores | Undo | Seconds | Delivery p99, ms | Read p99, ms | Write p99, ms | p99.9 of all, ms | Slowest write, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.2 on average | 1: cold | 17.3 | 114 (90) | 78 (56) | 67 (49) | 173 | 544 |
+| | 2 | 14.1 | 118 (112) | 81 (72) | 72 (61) | 176 | 353 |
+| | 3: one node has 3 of its 8 cores | 19.8 | 119 (89) | 82 (56) | 72 (48) | 254 | 839 |
+| | 4: a node is killed after 5 s | 16.3 | 161 (135) | 103 (85) | 96 (78) | 224 | 647 |
+| 1.4 on average, and over 2 on 8 to 13 nodes | 1: cold | 33.0 | 227 (187) | 148 (119) | 132 (108) | 301 | 842 |
+| | 2 | 27.1 | 229 (199) | 153 (128) | 145 (109) | 299 | 803 |
+| | 3: cold | 38.5 | 285 (221) | 181 (143) | 164 (126) | 401 | 839 |

@@ -58,3 +58,26 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 - `cluster drain-node` waits for ever if another operator ends the drain with `add-node`.
 - `RENAME` can give a name a lower UIDVALIDITY, and `VANISHED (EARLIER)` can span UIDs that never existed.
 - No recorded run has had rescans, TLS or a lossy recovery under load.
+
+## After the speed work
+
+Four more testers (models) and a reviewer tried the changes up to 7be292e7. The lists above are older: several of their leads have since been fixed, and journal/bugs names those.
+
+**Not tried by any tester:** the fixes of pace-1, pace-2, swift-1 and witness-2 to -7; rescans, incident detection, the console and the smaller answers; body repair on three nodes; the upgrade fixes store-6, vault-6 and vault-9;
+`SCHED_IDLE`; zones and the commit's hand-overs; segment eviction on a full disk; a preview across a rolling upgrade; overlapping undos under leader changes.
+
+**No random fault campaign has passed.** All ran on saturated cores, and most were ended before their checks. CI's `suite`, `control` and `upgrade` pass. Untraced: five violations of `AVAILABLE_DURING_UNDO` on one mailbox at the
+start of a replay without a fault (`campaign --seed 52`), and two undos that missed their 2 minutes while three replicas replayed one long mailbox (seeds 11 and 51). `DROP_OUTBOUND_CONNECTIONS` has never run.
+
+- `ReplayPropertyTest` now runs only with the family trie. `MemoizedFamiliesTest` compares the replay without one.
+- `check_undo_invariants.py --retention-seconds` accepts any refusal for reclaimed history, without checking that it had expired.
+- `MemoizedFamilies.listFolderUsers` scans every memoized family for each folder verb.
+- If a stage's first part is discarded, its retry gets no first-pass write budget (`PartBuilder`).
+- With many storage nodes, one front-end's polls can miss every restored replica during the 1 s start delay.
+- The search of the backup misses a body that compaction has moved since the last checkpoint.
+- The check before a folder's `DELETE` examines only one page of recent mail.
+- `UID FETCH` and `UID SEARCH` of `N:*` can return the view's last message as well as an unannounced one.
+- Seen once: cancelling an import together with an intruder's `MOVE` left an email in Trash that a later import had confirmed.
+- Seen: `backup status` keeps a gap after its log batch returns.
+- Seen at full size, in 0.4.0 too: replicas restart (16 and 26 times), and a few checkpoints fail to be written.
+- Two `undo/paged_copy_*` scripts got `NO [INUSE]` on a loaded machine, and were not run again.

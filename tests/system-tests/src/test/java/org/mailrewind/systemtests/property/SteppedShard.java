@@ -54,6 +54,7 @@ final class SteppedShard implements AutoCloseable {
 
     /** It only ends a test that has already failed. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
+
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private static final long RETENTION_WINDOW_MS = Duration.ofDays(7).toMillis();
