@@ -202,6 +202,8 @@ Each patch applies to the commit that it or its entry names.
 - [assumptions-5, -6, -7, lead 4: real S3 servers, and transient errors in a restore](bugs/assumptions-5-6-7-s3-servers.md)
 - [assumptions-8: `include :once` ran the active script again](bugs/assumptions-8-include-once.md)
 - [Cancelling an import removed what a later import had counted as existing (audit-2, audit-3, audit-6, rest of tools-1)](bugs/audit-2-3-6-later-import-relies-on-removed-mail.md)
+- [audit-5: an open undo refuses a slow email whose retries differ (open)](bugs/audit-5-resigned-retries.md)
+- [audit-7: after two repairs, a write reaches the other copy of a refused forward (open)](bugs/audit-7-copies-of-refused-forward.md)
 - [A restore picked the wrong files of deleted mail (backup-1, backup-2)](bugs/backup-1-2-restore-picks-wrong-files.md)
 - [An import that was repeated after the upgrade duplicated moved mail (backup-3)](bugs/backup-3-import-rerun-after-upgrade.md)
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
