@@ -30,4 +30,4 @@ failed without the fix. It was not run on a cluster.
 
 **Accounts from `nologin` lines (no fix is possible).** Release 0.1.0 dropped those fields when it read the passwd file, so the account's row and the
 log are byte for byte those of an unrestricted line. Only the operator's file has the difference, and `mailbox create --passwd-file` on it now
-refuses such lines.
+refuses such lines. So it is a limit, and no known issue. `passwd_file_names_nologin_account.py` checks that remedy.

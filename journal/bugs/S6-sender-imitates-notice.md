@@ -9,5 +9,5 @@
 - **Cost:** a DKIM signature that covers such a field no longer verifies, which matters to a rescan.
 - **No fix exists** for the text: a notice is an email, and its words are no secret. Whether a sender may use its `From` address is for the MTA's SPF and DMARC checks.
   The real postmaster, and a user who redirects a notice, send that `From` through the same MTA with no authentication that Mailrewind can check. So a rule
-  that refuses or rewrites the imitation does the same to their mail. `sender_copies_notice_text.py` shows it.
+  that refuses or rewrites the imitation does the same to their mail. So it is a limit, and no known issue. `sender_cannot_copy_notice_marks.py` checks what is promised.
 - **Test:** `SmtpSessionTest.headerFieldsOfANoticeAreRenamedEvenAcrossChunks`, which failed without the fix. `sender_imitates_notice.py` exits with 0.

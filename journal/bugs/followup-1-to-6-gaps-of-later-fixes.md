@@ -10,7 +10,9 @@
 | followup-1 | An import still took a message with `\Deleted` for the unmarked one. | [The first fix](tools-5-export-has-later-flags.md) missed the shard's check of the source id, and an export's deleted mail. | Both ignore a marked message; the shard only if it is the email's only one. | `aRepeatedImportRestoresAMarkedMessageOnce` |
 | followup-6 | The deletion of a script ignored `{"dry_run": true}`. | The route did not read its body. | It does. | Only the script |
 
-**Open: followup-3.** The sender of an email without `Received` and Message-ID leaves during a long filter run and retries on another
-front-end. The abandoned call keeps polling, and stores a second copy. `Delivery.sendCopy` is not cancelled when its sender leaves; no fix was tried.
+**followup-3.** The sender of an email without `Received` and Message-ID leaves during a long filter run and retries on another
+front-end. The abandoned call keeps polling, and stores a second copy. Now `Delivery.sendCopy` is cancelled within 100 ms after its sender has left, and the leader
+holds a request for at most 1 s; for a large email that was 30 s. A request that is in flight then joins the same run as the retry.
+`DeliveryFailureTest.callIsCancelledWhenItsSenderLeaves` shows it.
 
-**Cost.** A retry whose bytes differ, as with a new `Delivery-date`, runs a slow script again. During an undo such an email is deferred until the undo ends.
+**Cost.** A retry whose bytes differed ran a slow script again, which caused [audit-5](audit-5-resigned-retries.md).

@@ -30,3 +30,12 @@ A retry of anonymous mail that names the mailbox differently, or that straddles 
 
 Two cases of `DeliveryFailureTest`, which failed without the fix. `tagged_identical_email_is_lost_or_duplicated.py`,
 `concurrent_identical_alerts_are_miscounted.py` and `lmtp_retry_duplicates_aliased_recipient.py` exit with 0.
+
+## No fix exists for a retry under an alias (small-gaps)
+
+The server sees a transaction for `ann@` without a reply, and then the same bytes for her alias `info@`. Either the second is a retry, or it is
+another alert and the first one's retry is still to come. Both histories have the same bytes up to that point, and the second needs its 250.
+Answering it with the stored email is delivery-19: that email has the envelope and the verdict of `ann@`. Comparing the two verdicts does not
+help, because a later repair can test `envelope "to"`, and would then discard or misfile the only copy of the alert for `info@`.
+An SMTP client never changes a recipient in a retry, so the second history is the likely one. The case is a limit, and no known issue.
+`anonymous_retry_is_stored_once_per_recipient.py` replaces the script that expected one copy.

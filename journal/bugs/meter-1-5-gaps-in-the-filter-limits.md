@@ -16,7 +16,7 @@ began below feature level 5 could be logged above it.
 **Cost.** A mailbox can hold four of a sender's connections for a minute; its further small emails are deferred after 2 s, so that it
 cannot take all of an MTA's connections. One comparison cannot be cancelled, and takes up to 10 s.
 
-**What remains.** An email whose retries differ is never accepted while its filters take over a minute. A user's script alone takes about 10 s at most.
+**The rest of meter-4,** an email whose retries differ and whose filters take over a minute, is fixed with [audit-5](audit-5-resigned-retries.md).
 
 **Tests.** `ShardRouteTest`, `StepCountTest`, `UserScriptTest.severalBodyTransformsFitTheMemoryLimit`, and in `UserFilterLimitTest`
 `repeatOfAStoredEmailGetsTheResultOfItsLongRun` and `stoppedReplayCancelsTheScript`.

@@ -114,7 +114,8 @@ public final class UploadDeadline implements MailboxClient {
             return CompletableFuture.failedFuture(new UnavailableException(
                     "the email cannot be stored within " + TIMEOUT.toMillis() + " ms during an undo", false));
         }
-        return client.callWithin(request, remaining).whenComplete((_, failure) -> {
+        CompletableFuture<MailboxResponse> call = client.callWithin(request, remaining);
+        CompletableFuture<MailboxResponse> result = call.whenComplete((_, failure) -> {
             if (request.hasUploadChunk()) {
                 slowestChunkNanos.accumulateAndGet(nanoClock.getAsLong() - startNanos, Math::max);
                 if (failure != null) {
@@ -124,5 +125,8 @@ public final class UploadDeadline implements MailboxClient {
                 uploadsById.remove(getUploadId(request));
             }
         });
+        // Passes a cancellation on. Otherwise the call has completed already.
+        result.whenComplete((_, _) -> call.cancel(false));
+        return result;
     }
 }

@@ -53,6 +53,8 @@ final class RegexPattern {
     private static final java.util.regex.Pattern HEX_ESCAPE =
             java.util.regex.Pattern.compile("\\\\x\\{0*+(\\p{XDigit}{1,6})}");
 
+    private static final java.util.regex.Pattern GNU_REPETITION = java.util.regex.Pattern.compile("\\{,\\d*+}");
+
     static {
         Re2jInternals.closeFoldCycles();
     }
@@ -78,7 +80,11 @@ final class RegexPattern {
             memory.accept(instructionCount * BYTES_PER_INSTRUCTION);
             pattern = Pattern.compile(key, Pattern.DOTALL | Pattern.LONGEST_MATCH | caseFlag);
         } catch (PatternSyntaxException e) {
-            throw new IllegalArgumentException("invalid regular expression: " + e.getDescription(), e);
+            // The library's parser reports an unmatched closing parenthesis as an underflow of its stack.
+            String cause = "stack underflow".equals(e.getPattern())
+                    ? "unmatched ); write [)] for a parenthesis"
+                    : e.getDescription();
+            throw new IllegalArgumentException("invalid regular expression: " + cause, e);
         }
         searchBytes = instructionCount * (BYTES_PER_INSTRUCTION + (long) pattern.groupCount() * SEARCH_BYTES_PER_GROUP);
     }
@@ -161,6 +167,20 @@ final class RegexPattern {
     static boolean hasAngleBracketEscape(String key) {
         for (Matcher element = ELEMENT.matcher(key); element.find(); ) {
             if (element.group().equals("\\<") || element.group().equals("\\>")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code key} has <code>{,N}</code>, which is literal text here, but a repetition in GNU's syntax. */
+    static boolean lacksRepetitionMinimum(String key) {
+        for (Matcher element = ELEMENT.matcher(key); element.find(); ) {
+            if (element.group().equals("{")
+                    && GNU_REPETITION
+                            .matcher(key)
+                            .region(element.start(), key.length())
+                            .lookingAt()) {
                 return true;
             }
         }

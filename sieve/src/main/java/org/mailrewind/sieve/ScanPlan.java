@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.ByteRange;
@@ -26,6 +27,7 @@ final class ScanPlan {
     private final List<ValueSource> sources;
     private final List<Search> searches;
     private final List<TextQuery.Key> textKeys;
+    private final List<Long> testedSizes;
     private final boolean hasTextQuery;
     private final boolean readsFolders;
     private final boolean computesHeaderName;
@@ -40,6 +42,7 @@ final class ScanPlan {
                         new SubstringSearch(search.keysByTest(), search.scope().collation())))
                 .toList();
         textKeys = List.copyOf(builder.textKeys);
+        testedSizes = List.copyOf(builder.testedSizes);
         hasTextQuery = builder.hasTextQuery;
         readsFolders = builder.readsFolders;
         computesHeaderName = builder.computesHeaderName;
@@ -60,6 +63,10 @@ final class ScanPlan {
 
     List<TextQuery.Key> getTextKeys() {
         return textKeys;
+    }
+
+    LongStream streamTestedSizes() {
+        return testedSizes.stream().mapToLong(Long::longValue);
     }
 
     boolean hasTextQuery() {
@@ -105,11 +112,13 @@ final class ScanPlan {
         private final List<PendingSearch> searches = new ArrayList<>();
         private final Map<Scope, PendingSearch> latestSearches = new HashMap<>();
         private final Set<TextQuery.Key> textKeys = new LinkedHashSet<>();
+        private final List<Long> testedSizes = new ArrayList<>(0);
         private final LongConsumer memory;
         private final LongConsumer steps;
         private long memoryBytes;
         private long stepCount;
         private boolean isNewScript;
+        private boolean isUpload;
         private boolean hasTextQuery;
         private int bodyTestCount;
         private long substringBytes;
@@ -161,6 +170,10 @@ final class ScanPlan {
             keys.takeWhile(_ -> textKeys.size() < TextSummarizer.MAX_KEY_COUNT).forEach(textKeys::add);
         }
 
+        void addSizeTest(long limitBytes) {
+            testedSizes.add(limitBytes);
+        }
+
         int addSource(ValueSource source) {
             return sourceIds.computeIfAbsent(source, _ -> sourceIds.size());
         }
@@ -203,6 +216,15 @@ final class ScanPlan {
 
         boolean isNewScript() {
             return isNewScript;
+        }
+
+        /** An upload may also be refused for what release 0.4.0 accepted of a user's script. */
+        void markUpload() {
+            isUpload = true;
+        }
+
+        boolean isUpload() {
+            return isUpload;
         }
 
         void markReadsFolders() {

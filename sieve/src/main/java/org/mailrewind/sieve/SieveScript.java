@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.TextSummary;
@@ -114,7 +115,10 @@ public final class SieveScript {
 
     static <T> T compileWithinLimit(String source, Dialect dialect, LongConsumer memory, Compiler<T> compiler)
             throws SieveSyntaxException {
-        return compileWithinLimit(source, dialect, memory, _ -> {}, MAX_COMPILE_STEP_COUNT, compiler);
+        return compileWithinLimit(source, dialect, memory, _ -> {}, MAX_COMPILE_STEP_COUNT, (reader, plan) -> {
+            plan.markUpload();
+            return compiler.compile(reader, plan);
+        });
     }
 
     static <T> T compileWithinLimit(
@@ -221,6 +225,11 @@ public final class SieveScript {
     /** If false, the script has no {@code spamtest}. */
     public boolean mayReadSpamScore() {
         return SpamScore.mayBeRead(plan);
+    }
+
+    /** Returns the limits of the script's {@code size} tests. */
+    public LongStream streamTestedSizes() {
+        return plan.streamTestedSizes();
     }
 
     /** Whether a test may read the header fields named {@code name}. */

@@ -84,6 +84,7 @@ final class TestCompiler {
         }
         long limitBytes =
                 Long.parseLong(reader.read(Kind.NUMBER, "a size such as 100K").text());
+        plan.addSizeTest(limitBytes);
         return over
                 ? evaluation -> evaluation.getInput().sizeBytes() > limitBytes
                 : evaluation -> evaluation.getInput().sizeBytes() < limitBytes;
@@ -345,6 +346,11 @@ final class TestCompiler {
                     && RegexPattern.hasAngleBracketEscape(key.text())) {
                 throw key.createError(
                         "\\< and \\> are ambiguous; write \\b for a word boundary, or < and > without a backslash");
+            }
+            if (plan.isUpload()
+                    && options.getMatchType() == MatchType.REGEX
+                    && RegexPattern.lacksRepetitionMinimum(key.text())) {
+                throw key.createError("{,N} is ambiguous; write {0,N} for a repetition, or [{] for a brace");
             }
         }
         if (!reader.hasVariables(keys)) {

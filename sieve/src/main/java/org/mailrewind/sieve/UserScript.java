@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.FeatureLevel;
@@ -173,6 +174,11 @@ public final class UserScript {
     /** If false, the result does not depend on {@link Context#timeMs}. */
     public boolean mayReadTime() {
         return readsTime;
+    }
+
+    /** Returns the limits of the script's {@code size} tests. */
+    public LongStream streamTestedSizes() {
+        return plan.streamTestedSizes();
     }
 
     /** Whether a test may read the header fields named {@code name}. */

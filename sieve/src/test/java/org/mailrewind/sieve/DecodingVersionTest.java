@@ -75,6 +75,24 @@ class DecodingVersionTest {
     }
 
     @Test
+    void onlyAnUploadIsRefusedForARepetitionWithoutAMinimum() throws SieveSyntaxException {
+        String source = "require \"regex\"; if header :regex \"Subject\" \"a{,2}\" { discard; }";
+
+        assertThatThrownBy(() -> SieveScript.compileNew(source, _ -> {})).hasMessageContaining("{0,N}");
+        assertThatThrownBy(() -> UserScript.compileNew(source, true, FeatureLevel.LATEST, _ -> {}))
+                .hasMessageContaining("{0,N}");
+        SieveScript.compileNew(source.replace("{,2}", "[{,2}]"), _ -> {});
+        SieveScript.compile(source);
+        UserScript.compileStored(source, FeatureLevel.LATEST, _ -> {}, _ -> {});
+    }
+
+    @Test
+    void errorNamesAnUnmatchedParenthesis() {
+        assertThatThrownBy(() -> SieveScript.compileNewTest("header :regex \"Subject\" \"a)\"", _ -> {}))
+                .hasMessageContaining("unmatched )");
+    }
+
+    @Test
     void regexNeedsLevel3() throws SieveSyntaxException {
         assertThat(SieveScript.compile("require \"regex\";").getRequiredLevel()).isEqualTo(FeatureLevel.RELEASE_0_3);
         assertThat(SieveScript.compile("require \"variables\";").getRequiredLevel())

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -236,10 +237,12 @@ final class Delivery {
         return uploadContent(copy)
                 .thenCompose(uploaded -> {
                     copy.outcome = DeliveryOutcome.UNKNOWN;
-                    return (uploaded.hasUploadId() ? uploadClient : server.client())
+                    CompletableFuture<MailboxResponse> call = (uploaded.hasUploadId() ? uploadClient : server.client())
                             .call(createRequest(copy)
                                     .setDeliver(deliver.setContent(uploaded))
                                     .build());
+                    cancelIfSenderLeaves(call, SENDER_CHECK_INTERVAL_MS);
+                    return call;
                 })
                 .handleAsync(
                         (response, failure) -> failure == null
@@ -282,6 +285,8 @@ final class Delivery {
             }
             case UnavailableException unavailable ->
                 copy.outcome = unavailable.isOutcomeUnknown() ? copy.outcome : DeliveryOutcome.NOT_STORED;
+            case CancellationException _ ->
+                LOG.debug("The sender of a delivery to {} has left", copy.recipient.mailbox());
             case null, default -> LOG.error("A delivery to {} failed", copy.recipient.mailbox(), failure);
         }
         return copy;
@@ -344,7 +349,7 @@ final class Delivery {
         }
         CompletableFuture<MailboxResponse> call = server.client()
                 .call(createRequest(copy).setCompleteDelivery(completion).build());
-        cancelIfSenderLeaves(call);
+        cancelIfSenderLeaves(call, ShardClient.MAILBOX_TIMEOUT.toMillis());
         return call.thenComposeAsync(
                         response -> response.getDelivered().getDuplicate()
                                 ? storeSeparateCopy(copy)
@@ -353,17 +358,19 @@ final class Delivery {
                 .exceptionallyAsync(_ -> copy.outcome = DeliveryOutcome.UNKNOWN, channel.eventLoop());
     }
 
-    /** The client repeats a completion whose outcome is unknown. Without a sender to get the 250, that would do harm. */
-    private void cancelIfSenderLeaves(CompletableFuture<?> completion) {
+    /**
+     * The client repeats a delivery while its filters run, and a completion whose outcome is unknown. Without a sender to get the 250,
+     * either would make the sender's retry a second copy.
+     */
+    private void cancelIfSenderLeaves(CompletableFuture<?> call, long initialDelayMs) {
         Runnable check = () -> {
             if (!channel.isActive() || (identity.anonymous() && inputExhausted.getAsBoolean())) {
-                completion.cancel(false);
+                call.cancel(false);
             }
         };
         Future<?> timer = channel.eventLoop()
-                .scheduleWithFixedDelay(
-                        check, ShardClient.MAILBOX_TIMEOUT.toMillis(), SENDER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        completion.whenComplete((_, _) -> timer.cancel(false));
+                .scheduleWithFixedDelay(check, initialDelayMs, SENDER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        call.whenComplete((_, _) -> timer.cancel(false));
     }
 
     /**

@@ -207,11 +207,12 @@ class DeliveryFailureTest extends SmtpFixture {
         startData(openSession(SMTP), "incomplete").send(ANONYMOUS_EMAIL, ".").expectClose();
     }
 
-    @Test
-    void completionIsCancelledWhenItsSenderLeaves() throws Exception {
-        shards.intercept(COMPLETE_DELIVERY, "slow");
+    @ParameterizedTest
+    @EnumSource(names = {"DELIVER", "COMPLETE_DELIVERY"})
+    void callIsCancelledWhenItsSenderLeaves(MailboxRequest.OperationCase operation) throws Exception {
+        shards.intercept(operation, "slow");
         SmtpTestClient client = startData(openSession(SMTP), "slow").send(ANONYMOUS_EMAIL, ".");
-        shards.awaitRequestCount(COMPLETE_DELIVERY, 1);
+        shards.awaitRequestCount(operation, 1);
         client.closeOutput().expectClose();
     }
 

@@ -56,6 +56,15 @@ public final class OutgoingPolicy {
         sender = input.envelope().getSender();
     }
 
+    /** Returns whether {@link #prepareMail} may read the values of the header fields named {@code name}. */
+    static boolean mayReadField(String name) {
+        String lowerCaseName = name.toLowerCase(Locale.ROOT);
+        return LIST_FIELDS.contains(lowerCaseName)
+                || SUPPRESSING_FIELDS.containsKey(lowerCaseName)
+                || Stream.concat(RECIPIENT_FIELDS.stream(), Stream.of(FORWARDER_FIELD, "Delivered-To"))
+                        .anyMatch(name::equalsIgnoreCase);
+    }
+
     /** Returns null if {@code action} must send nothing for an email with this {@code verdict}. */
     @Nullable
     OutgoingMail prepareMail(OutboundAction action, Verdict verdict) {

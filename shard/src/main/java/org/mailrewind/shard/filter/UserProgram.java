@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.model.FeatureLevel;
@@ -94,6 +96,19 @@ public final class UserProgram implements AutoCloseable {
 
     public boolean mayReadTime() {
         return hasScript(UserScript::mayReadTime);
+    }
+
+    /** Returns whether a test or an action may read the values of the header fields named {@code name}. */
+    public boolean mayReadField(String name) {
+        return hasScript(
+                script -> script.mayReadField(name) || (script.sendsMail() && OutgoingPolicy.mayReadField(name)));
+    }
+
+    /** Returns the limits of all {@code size} tests, in ascending order. */
+    public LongStream streamTestedSizes() {
+        return Stream.concat(Stream.ofNullable(main.script()), includedScripts.values().stream())
+                .flatMapToLong(UserScript::streamTestedSizes)
+                .sorted();
     }
 
     /** Returns all that a run and its actions read of an email, or null if that can be more than named header fields. */

@@ -40,7 +40,6 @@ import org.mailrewind.shard.proto.FolderTest;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.DuplicateRecord;
 import org.mailrewind.store.FamilyFinder;
-import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.MailboxWriter;
 import org.mailrewind.store.QuotaReservations;
@@ -148,7 +147,7 @@ public final class EmailCommands {
             shard.countDelivery(command.getFilterVersion(), getCountedFolder(recorded));
             new ActivityCounter(log).countDelivery(recorded, emailId, summary.getMessageIdHash());
             if (command.getTrackedIdHashesCount() > 0) {
-                trackIds(command);
+                trackIds(command, recorded);
             }
             if (command.getOutgoingMailCount() > 0) {
                 new OutboxCommands(log).queueMail(emailId, recorded, command.getOutgoingMailList());
@@ -193,11 +192,10 @@ public final class EmailCommands {
     }
 
     /** At the mailbox's limit only the site filter's ids are stored, so a user's {@code duplicate} test errs towards false. */
-    private void trackIds(MailboxCommand command) {
+    private void trackIds(MailboxCommand command, Deliver recorded) {
         Set<Long> idHashes = new LinkedHashSet<>(command.getTrackedIdHashesList());
-        List<Long> userHashes = command.getUserFilter().getTrackedIdHashesList();
-        if (!userHashes.isEmpty() && FilterUsage.isAtLimit(mailbox, FilterUsage.Kind.TRACKED_IDS)) {
-            userHashes.forEach(idHashes::remove);
+        if (recorded.getUserFilter().getIsTrackingDisabled()) {
+            command.getUserFilter().getTrackedIdHashesList().forEach(idHashes::remove);
         }
         new TrackedIdTable(mailbox).putIds(idHashes, shard.getPosition(), shard.getTimeMs());
     }

@@ -4,6 +4,7 @@ import static org.mailrewind.client.EmailUploader.CHUNK_SIZE_BYTES;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -146,6 +147,15 @@ public final class IncomingEmail {
             }
         }
         return false;
+    }
+
+    /** Updates {@code digest} with the bytes after the header block, holding one chunk of them at a time. */
+    public void addBodyTo(MessageDigest digest) {
+        int sizeBytes = getSizeBytes(content);
+        for (int start = headerSizeBytes; start < sizeBytes; start += CHUNK_SIZE_BYTES) {
+            digest.update(
+                    read(start, Math.min(sizeBytes, start + CHUNK_SIZE_BYTES)).asReadOnlyByteBuffer());
+        }
     }
 
     public EmailSource openSource() {

@@ -20,6 +20,7 @@ import org.mailrewind.model.proto.Verb;
 import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.proto.MailboxCommand;
+import org.mailrewind.store.FilterUsage;
 import org.mailrewind.store.OutboxQueue;
 import org.mailrewind.store.OutboxTable;
 
@@ -36,6 +37,12 @@ final class OutboxCommands {
     /** Returns the run of the user's script in {@code command}, as its Deliver records it. */
     UserFilterRun completeRun(MailboxCommand command) {
         UserFilterRun run = command.getUserFilter();
+        if (run.getReadsMailbox() && FilterUsage.isAtLimit(log.mailbox(), FilterUsage.Kind.TRACKED_IDS)) {
+            run = run.toBuilder()
+                    .clearTrackedIdHashes()
+                    .setIsTrackingDisabled(true)
+                    .build();
+        }
         return run.getActionsCount() == 0 || !isAtLevel5()
                 ? run
                 : run.toBuilder()

@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.shard.replica.FilterScheduler.DeliveryKey;
@@ -19,11 +23,18 @@ final class FilterResults {
     /** Exceeds the retry intervals of mail servers, and bounds the age of the time that a script has read. */
     private static final Duration LIFETIME = Duration.ofHours(24);
 
-    private static final int ENTRY_OVERHEAD_BYTES = 512;
+    private static final int ENTRY_OVERHEAD_BYTES = 768;
     private static final int MAILBOX_SHARE_DIVISOR = 8;
 
+    /** @param digest see {@link FilterScheduler#reuseOrComputeResult} */
+    private record InputKey(MailboxId mailbox, FeatureLevel level, ByteString digest) {
+        InputKey(DeliveryKey key, ByteString digest) {
+            this(key.mailbox(), key.level(), digest);
+        }
+    }
+
     /** Serialized, a result has a known size. */
-    private record Entry(ByteString result, long expiryNanos) {
+    private record Entry(ByteString result, InputKey inputs, long expiryNanos) {
         long getSizeBytes() {
             return (long) ENTRY_OVERHEAD_BYTES + result.size();
         }
@@ -31,6 +42,7 @@ final class FilterResults {
 
     private final long capacityBytes;
     private final SequencedMap<DeliveryKey, Entry> entriesByKey = new LinkedHashMap<>();
+    private final Map<InputKey, DeliveryKey> keysByInputs = new HashMap<>();
     private final Object2LongOpenHashMap<MailboxId> bytesByMailbox = new Object2LongOpenHashMap<>();
     private long totalBytes;
 
@@ -49,10 +61,39 @@ final class FilterResults {
         }
     }
 
-    /** Evicts the oldest results, first those of the same mailbox if it exceeds its share. */
+    synchronized boolean hasResults(MailboxId mailbox) {
+        return bytesByMailbox.containsKey(mailbox);
+    }
+
+    /** Moves the result of another attempt with {@code inputDigest} to {@code key}, and returns it. */
+    synchronized @Nullable MailboxCommand transferResult(DeliveryKey key, ByteString inputDigest) {
+        DeliveryKey earlierKey = keysByInputs.get(new InputKey(key, inputDigest));
+        if (earlierKey == null) {
+            return null;
+        }
+        Entry entry = Objects.requireNonNull(entriesByKey.get(earlierKey));
+        removeResult(earlierKey);
+        putEntry(key, entry);
+        return findResult(key);
+    }
+
+    /** Stores a result that only {@code key} finds, unless that has one. */
     synchronized void putResult(DeliveryKey key, MailboxCommand result) {
+        if (findResult(key) == null) {
+            putResult(key, result, ByteString.EMPTY);
+        }
+    }
+
+    synchronized void putResult(DeliveryKey key, MailboxCommand result, ByteString inputDigest) {
+        putEntry(
+                key,
+                new Entry(
+                        result.toByteString(), new InputKey(key, inputDigest), System.nanoTime() + LIFETIME.toNanos()));
+    }
+
+    /** Evicts the oldest results, first those of the same mailbox if it exceeds its share. */
+    private void putEntry(DeliveryKey key, Entry entry) {
         removeResult(key);
-        Entry entry = new Entry(result.toByteString(), System.nanoTime() + LIFETIME.toNanos());
         long maxEarlierBytes = Math.max(0, capacityBytes / MAILBOX_SHARE_DIVISOR - entry.getSizeBytes());
         while (bytesByMailbox.getLong(key.mailbox()) > maxEarlierBytes) {
             removeResult(entriesByKey.keySet().stream()
@@ -64,12 +105,16 @@ final class FilterResults {
             removeResult(entriesByKey.firstEntry().getKey());
         }
         entriesByKey.put(key, entry);
+        if (!entry.inputs().digest().isEmpty()) {
+            keysByInputs.put(entry.inputs(), key);
+        }
         addBytes(key.mailbox(), entry.getSizeBytes());
     }
 
     synchronized void removeResult(DeliveryKey key) {
         Entry entry = entriesByKey.remove(key);
         if (entry != null) {
+            keysByInputs.remove(entry.inputs(), key);
             addBytes(key.mailbox(), -entry.getSizeBytes());
         }
     }

@@ -7,14 +7,15 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
-import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.Failure;
@@ -33,8 +34,8 @@ import org.mailrewind.shard.undo.pacing.BackgroundThreads;
 
 /**
  * Keeps long filter runs off the threads that serve requests. A run starts there with a small allowance of steps. Beyond
- * that it starts again on the filter pool, and beyond a larger one on low-priority threads. A mailbox has one run at a
- * time on those two pools. Such a run outlasts its request, and the sender's retry gets its result. Thread-safe.
+ * that it starts again on the filter pool or that for large emails, and beyond a larger one on low-priority threads. A mailbox has one run at a
+ * time on those pools. Such a run outlasts its request, and the sender's retry gets its result. Thread-safe.
  */
 public final class FilterScheduler implements AutoCloseable {
     private static final Allowance SITE_FILTER_ALLOWANCE = new Allowance(1_000_000, 8);
@@ -51,6 +52,12 @@ public final class FilterScheduler implements AutoCloseable {
 
     /** A waiting request occupies its front-end's window and a connection of the sender, so those for a mailbox's further runs are refused. */
     private static final int MAX_AWAITED_RUNS_PER_MAILBOX = 4;
+
+    /** Half of a write's timeout during an undo. A request that waited longer could store an email whose sender has given up. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+
+    /** The allowance of a larger email would let it hold a thread of the filter pool for over a second. */
+    private static final int MAX_FILTER_POOL_EMAIL_BYTES = 2 << 20;
 
     private static final Duration MIN_WAIT = Duration.ofMillis(100);
     private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
@@ -102,6 +109,7 @@ public final class FilterScheduler implements AutoCloseable {
     }
 
     private final WorkerPool filterPool;
+    private final WorkerPool largeEmailPool;
     private final WorkerPool slowFilterPool;
     private final OwnerSequencer sequencer = new OwnerSequencer(MAX_RUNS_PER_MAILBOX);
     private final Map<DeliveryKey, Run> runsByKey = new ConcurrentHashMap<>();
@@ -114,6 +122,7 @@ public final class FilterScheduler implements AutoCloseable {
 
     FilterScheduler(int coreCount) {
         filterPool = new WorkerPool("shard-filter", Math.clamp(coreCount / 2, 2, 16), Integer.MAX_VALUE);
+        largeEmailPool = new WorkerPool("shard-large-filter", Math.clamp(coreCount / 4, 2, 8), Integer.MAX_VALUE);
         slowFilterPool = new WorkerPool(
                 BackgroundThreads.createFactory("shard-slow-filter-"),
                 Math.clamp(coreCount / 4, 2, 8),
@@ -163,10 +172,7 @@ public final class FilterScheduler implements AutoCloseable {
         boolean isAwaited = sequencer.countTasks(key.mailbox()) < MAX_AWAITED_RUNS_PER_MAILBOX;
         Run run = new Run(
                 new CompletableFuture<>(),
-                isAwaited
-                        ? RequestDeadline.after(
-                                ShardClient.getAnswerTimeout(request).dividedBy(2))
-                        : null,
+                isAwaited ? RequestDeadline.after(MAX_WAIT) : null,
                 // A deferral would waste the upload.
                 isAwaited || request.getDeliver().getContent().hasUploadId());
         Run concurrentRun = runsByKey.putIfAbsent(key, run);
@@ -190,6 +196,25 @@ public final class FilterScheduler implements AutoCloseable {
                     }
                 });
         return awaitResult(run);
+    }
+
+    /**
+     * For the {@link Task} of {@code key}: returns the result of an earlier attempt with other bytes, such as another signature, or else
+     * that of {@code filters}.
+     *
+     * @param inputDigest covers all that the filters read of the delivery, or is empty. It is called only for a mailbox with slow runs.
+     */
+    public MailboxCommand reuseOrComputeResult(
+            DeliveryKey key, Supplier<ByteString> inputDigest, Supplier<MailboxCommand> filters) {
+        ByteString digest = results.hasResults(key.mailbox()) ? inputDigest.get() : null;
+        MailboxCommand result = digest == null ? null : results.transferResult(key, digest);
+        if (result == null) {
+            result = filters.get();
+            if (Objects.requireNonNull(runsByKey.get(key)).hasOutlastedRequest()) {
+                results.putResult(key, result, digest == null ? inputDigest.get() : digest);
+            }
+        }
+        return result;
     }
 
     /** Call it if the result is outdated. That of a stored email stays, because an SMTP client repeats a transaction for all recipients. */
@@ -217,9 +242,10 @@ public final class FilterScheduler implements AutoCloseable {
     }
 
     private CompletableFuture<MailboxCommand> runOnPools(MailboxId mailbox, MailboxRequest request, Task task) {
-        StepAllowance steps = FILTER_POOL_ALLOWANCE.create(
-                IncomingEmail.getSizeBytes(request.getDeliver().getContent()));
-        return runOnPool(filterPool, mailbox, request, task, steps).exceptionallyCompose(failure -> {
+        int sizeBytes = IncomingEmail.getSizeBytes(request.getDeliver().getContent());
+        StepAllowance steps = FILTER_POOL_ALLOWANCE.create(sizeBytes);
+        WorkerPool pool = sizeBytes > MAX_FILTER_POOL_EMAIL_BYTES ? largeEmailPool : filterPool;
+        return runOnPool(pool, mailbox, request, task, steps).exceptionallyCompose(failure -> {
             if (!StepAllowance.ExceededException.isCauseOf(failure)) {
                 return CompletableFuture.failedFuture(failure);
             }
@@ -276,6 +302,7 @@ public final class FilterScheduler implements AutoCloseable {
     public void close() {
         isClosed = true;
         filterPool.close();
+        largeEmailPool.close();
         slowFilterPool.close();
     }
 }

@@ -1,5 +1,6 @@
 package org.mailrewind.shard.request;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -71,7 +72,10 @@ final class DeliveryFilter {
         timeMs = replica.getTimeMs();
     }
 
-    /** Returns the fields of the delivery's command that the filters decide. The arguments get their steps, and may throw. */
+    /**
+     * Returns the fields of the delivery's command that the filters decide, for {@link #setWindowEnd}. The arguments get their steps,
+     * and may throw.
+     */
     MailboxCommand runFilters(LongConsumer siteSteps, LongConsumer userSteps) {
         ActiveFilter filter = replica.selectFilter(request.getAddress());
         try (FilterCache.Lease<SieveScript> script = filter.acquireScript()) {
@@ -97,6 +101,32 @@ final class DeliveryFilter {
         return command.build();
     }
 
+    /** Returns the digest of the scripts' versions and their {@link FilterInputs}, or an empty one if the email has none. */
+    ByteString computeInputDigest() {
+        ActiveFilter filter = replica.selectFilter(request.getAddress());
+        ScriptTable scripts = new ScriptTable(mailbox);
+        try (FilterCache.Lease<SieveScript> script = filter.acquireScript();
+                UserProgram program = UserProgram.loadActive(scripts.readCurrentSet(), scripts, level, _ -> {})) {
+            ByteString digest = new FilterInputs(script.get(), program).computeDigest(deliver, email);
+            return digest.isEmpty()
+                    ? digest
+                    : digest.concat(ByteString.copyFromUtf8(filter.getVersion() + " " + scripts.getCurrentPosition()));
+        }
+    }
+
+    /**
+     * Makes the windows of the {@code duplicate} tests in {@code result} end at {@code timeMs}, the time of the attempt that logs it. The
+     * state machine then refuses a result whose id has expired since the run, as a replay would.
+     */
+    static MailboxCommand setWindowEnd(MailboxCommand result, long timeMs) {
+        if (result.getDuplicateTestsCount() == 0) {
+            return result;
+        }
+        MailboxCommand.Builder shifted = result.toBuilder();
+        shifted.getDuplicateTestsBuilderList().forEach(test -> test.setWindowStartMs(test.getWindowStartMs() + timeMs));
+        return shifted.build();
+    }
+
     private boolean testFolder(String name) {
         // A script or a sender can choose a name of any length, and a longer one never exists.
         return name.length() <= FolderNames.MAX_LENGTH_BYTES
@@ -112,7 +142,11 @@ final class DeliveryFilter {
     private void addDuplicateTests(DuplicateTests duplicates) {
         command.addAllTrackedIdHashes(duplicates.getTrackedHashes());
         if (level.isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            command.addAllDuplicateTests(duplicates.getTests());
+            // Until setWindowEnd, the start is relative to the window's end.
+            duplicates
+                    .getTests()
+                    .forEach(test -> command.addDuplicateTests(
+                            test.toBuilder().setWindowStartMs(test.getWindowStartMs() - timeMs)));
         }
     }
 

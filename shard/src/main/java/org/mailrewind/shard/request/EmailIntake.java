@@ -127,7 +127,7 @@ final class EmailIntake {
                 .exceptionallyCompose(failure -> StepAllowance.ExceededException.isCauseOf(failure)
                         ? resources
                                 .filterScheduler
-                                .startRun(key, request, (steps, memory) -> runLongFilters(id, request, steps, memory))
+                                .startRun(key, request, (steps, memory) -> runLongFilters(key, request, steps, memory))
                                 .thenCompose(addResult)
                         : CompletableFuture.failedFuture(failure));
     }
@@ -182,7 +182,7 @@ final class EmailIntake {
             MailboxCommand result = filterResult != null
                     ? filterResult
                     : runShortFilters(request, Objects.requireNonNull(mailbox), email);
-            command.mergeFrom(result);
+            command.mergeFrom(DeliveryFilter.setWindowEnd(result, replica.getTimeMs()));
             resources.verdicts.recordVerdict(DeliveryFilter.getSiteVerdict(result));
         }
         PackedBodies.packBody(command, email, replica.getFeatureLevel());
@@ -203,16 +203,20 @@ final class EmailIntake {
     }
 
     private MailboxCommand runLongFilters(
-            MailboxId id, MailboxRequest request, StepAllowance steps, MemoryBudget.Reservation memory) {
+            FilterScheduler.DeliveryKey key,
+            MailboxRequest request,
+            StepAllowance steps,
+            MemoryBudget.Reservation memory) {
         return replica.read(view -> {
-            StoredMailbox mailbox = replica.isLeading() ? findRecipient(view, id, request) : null;
+            StoredMailbox mailbox = replica.isLeading() ? findRecipient(view, key.mailbox(), request) : null;
             if (mailbox == null) {
                 throw new OverloadedException(
                         "the leader, the mailbox or the upload changed before the email was filtered");
             }
             IncomingEmail email = new IncomingEmail(getContent(request), mailbox::getEmails);
-            return new DeliveryFilter(replica, request, mailbox, email, email.openSource(), memory)
-                    .runFilters(steps, steps);
+            DeliveryFilter filter = new DeliveryFilter(replica, request, mailbox, email, email.openSource(), memory);
+            return resources.filterScheduler.reuseOrComputeResult(
+                    key, filter::computeInputDigest, () -> filter.runFilters(steps, steps));
         });
     }
 

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.proto.CompleteDelivery;
 import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.shard.proto.Command;
+import org.mailrewind.store.FilterUsage;
+import org.mailrewind.store.TrackedIdTable;
 
 class RepeatedDeliveryTest extends ShardFixture {
     @Test
@@ -27,6 +34,38 @@ class RepeatedDeliveryTest extends ShardFixture {
         assertThat(complete(request, emailId).getDuplicate()).isTrue();
         assertThat(deliver(request).getDuplicate()).isFalse();
         assertThat(complete(request, emailId).getDuplicate()).isTrue();
+    }
+
+    @Test
+    void verbRecordsNoIdThatTheMailboxsLimitOmits() {
+        // Each element counts as a row of 32 bytes.
+        shard.execute(transaction -> new TrackedIdTable(
+                        Objects.requireNonNull(transaction.getReader().findMailbox(TestShard.MAILBOX)))
+                .putIds(
+                        new AbstractCollection<>() {
+                            @Override
+                            public Iterator<Long> iterator() {
+                                return Collections.emptyIterator();
+                            }
+
+                            @Override
+                            public int size() {
+                                return (int) (FilterUsage.MAX_BYTES / 32);
+                            }
+                        },
+                        Long.MAX_VALUE,
+                        shard.timeMs));
+        Command.Builder command = TestShard.prepare(Requests.deliver("a"), "INBOX");
+        command.getMailboxBuilder()
+                .addTrackedIdHashes(7)
+                .getUserFilterBuilder()
+                .setReadsMailbox(true)
+                .addTrackedIdHashes(7);
+        shard.apply(command);
+
+        UserFilterRun run = shard.listHistory().getLast().getVerb().getDeliver().getUserFilter();
+        assertThat(run.getTrackedIdHashesList()).isEmpty();
+        assertThat(run.getIsTrackingDisabled()).isTrue();
     }
 
     @Test

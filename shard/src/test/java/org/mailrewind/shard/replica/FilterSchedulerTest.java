@@ -82,6 +82,20 @@ final class FilterSchedulerTest {
     }
 
     @Test
+    void largeEmailsLeaveTheFilterPoolToSmallOnes() {
+        for (int mailbox = 1; mailbox <= 4; mailbox++) {
+            MailboxRequest.Builder request = createRequest(mailbox, "a").toBuilder();
+            request.getDeliverBuilder().getContentBuilder().setUploadId(1).setSizeBytes(3 << 20);
+            var _ = scheduler.startRun(createKey(mailbox, "a"), request.build(), (_, _) -> {
+                release.join();
+                return RESULT;
+            });
+        }
+
+        assertThat(runWithRetries(5, "a")).isEqualTo(RESULT);
+    }
+
+    @Test
     void busyScriptLosesItsAllowanceOnTheRequestPool() {
         MailboxId mailbox = new MailboxId(1);
         assertThatThrownBy(() -> {

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,11 +65,18 @@ abstract class UndoFixture {
     /** Starts below the latest level, so that a test can create the history of release 0.2.0 before it sets this. */
     volatile FeatureLevel featureLevel = FeatureLevel.RELEASE_0_2;
 
+    /** Added to the system clock. */
+    volatile Duration clockOffset = Duration.ZERO;
+
     private int snapshotCount;
 
     @BeforeEach
     void startShard(@TempDir Path directory) throws IOException {
-        shard = new EmbeddedShard(ShardOptions.defaults(directory).withClusterFeatureLevel(() -> featureLevel), engine);
+        shard = new EmbeddedShard(
+                ShardOptions.defaults(directory)
+                        .withClusterFeatureLevel(() -> featureLevel)
+                        .withClock(() -> Instant.now().plus(clockOffset)),
+                engine);
         shard.createMailbox(ADDRESS, "", 0);
         featureLevel = FeatureLevel.LATEST;
     }

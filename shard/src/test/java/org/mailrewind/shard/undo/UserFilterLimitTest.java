@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
@@ -11,16 +12,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.RulesVersion;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.worker.MailboxReplayer;
 import org.mailrewind.sieve.UserScript;
 import org.mailrewind.store.FilterUsage;
+import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.StoredMailbox;
 
 /** The limits of one delivery, across the scripts that it includes. */
@@ -153,6 +157,46 @@ class UserFilterLimitTest extends UserFilterFixture {
     }
 
     @Test
+    void retryWithAnotherSignatureGetsTheResultOfALongRunWhileItsDuplicateTestHolds() {
+        putScript(
+                "main",
+                "require \"date\"; if duplicate :uniqueid \"id\" :seconds 3600 {" + createSlowRules(40) + ARCHIVE
+                        + "}");
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("first");
+        deliverSignedEmail("1");
+        long firstRunTimeMs = readLastRun().getTimeMs();
+
+        deliverSignedEmail("2");
+        assertThat(readLastRun().getTimeMs()).isEqualTo(firstRunTimeMs).isPositive();
+
+        clockOffset = Duration.ofHours(2);
+        deliverSignedEmail("2");
+        assertThat(readLastRun().getTimeMs()).isGreaterThan(firstRunTimeMs);
+    }
+
+    private void deliverSignedEmail(String signature) {
+        MailboxRequest.Builder request = Requests.deliver(signature);
+        request.getDeliverBuilder().setContent(createContent("signed", "DKIM-Signature: " + signature));
+        callWithRetries(() -> call(request));
+    }
+
+    @Test
+    void replayTracksNoIdOfAMailboxAtItsLimit() {
+        activateScript("if duplicate :uniqueid \"id\" { discard; }");
+        Command.Builder command = Requests.createCommand(Requests.deliver("a"), "INBOX");
+        command.getMailboxBuilder()
+                .setScriptPosition(
+                        readMailbox(Requests.ADDRESS, mailbox -> new ScriptTable(mailbox).getCurrentPosition()))
+                .setUserFilter(UserFilterRun.newBuilder().setReadsMailbox(true).setIsTrackingDisabled(true));
+        shard.submitCommand(command);
+        deliverWithRetries("b");
+
+        runUndo(createFilterRepair("fileinto :copy \"Drafts\";"));
+        assertThat(listMessages()).containsExactly("Drafts: a", "Drafts: b", "INBOX: a", "INBOX: b");
+    }
+
+    @Test
     void stoppedReplayCancelsTheScript() {
         putScript("main", createSlowRules(1));
         call(Requests.start().setActivateScript("main"));
@@ -194,11 +238,15 @@ class UserFilterLimitTest extends UserFilterFixture {
         call(Requests.putScript(name, USER_EXTENSIONS + FURTHER_EXTENSIONS + commands, false));
     }
 
-    /** A delivery is refused while its filter is running. */
     private void deliverWithRetries(String subject, String... fields) {
+        callWithRetries(() -> deliverEmail(subject, fields));
+    }
+
+    /** A delivery is refused while its filter is running. */
+    private static void callWithRetries(Runnable delivery) {
         waitUntil(() -> {
             try {
-                deliverEmail(subject, fields);
+                delivery.run();
                 return true;
             } catch (CompletionException e) {
                 assertThat(((RefusedException) e.getCause()).getCode()).isEqualTo(FailureCode.FAILURE_CODE_OVERLOADED);

@@ -240,7 +240,7 @@ public final class UserFilterReplay implements UserFilterPlan {
                             .map(OutgoingActions::addDigest)
                             .toList()
                     : result.listActions();
-            hashes = List.copyOf(duplicates.getTrackedHashes());
+            hashes = recorded.getIsTrackingDisabled() ? List.of() : List.copyOf(duplicates.getTrackedHashes());
             hasOtherIds |= !hashes.equals(recorded.getTrackedIdHashesList());
             if (hasUnsentAction(delivery, input, result.verdict(), actions, recorded)) {
                 verdict = input;
