@@ -219,7 +219,13 @@ class PagedWriteTest {
         SERVER.cutOver(address, "INBOX", UidSet.of(1000), "Archive");
         other.run("SELECT INBOX");
 
-        other.run("UID STORE 1:1010 +FLAGS.SILENT Red");
+        // From level 4 on the front-end judges the range, and refuses one with a gap.
+        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
+        try {
+            other.run("UID STORE 1:1010 +FLAGS.SILENT Red");
+        } finally {
+            SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
+        }
 
         other.run("SELECT Archive");
         assertThat(other.run("SEARCH KEYWORD Red")).startsWith(hasGap ? "* SEARCH" : "* SEARCH 1");

@@ -80,6 +80,9 @@ class StaleSessionTest {
                 "CUTOVER; NOOP; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; NOOP; SELECT Sent; SELECT INBOX; UNSELECT; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID SEARCH ALL; UID MOVE 1:3 Sent",
+                "CUTOVER; SELECT INBOX; UID SEARCH ALL; SELECT INBOX; UID MOVE 1:3 Sent",
+                "CUTOVER; SELECT INBOX; UID FETCH 1:* FLAGS; SELECT INBOX; UID FETCH 3 FLAGS; SELECT Sent;"
+                        + " SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
                 "CUTOVER; NOOP; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3"
             })
@@ -93,6 +96,7 @@ class StaleSessionTest {
                 "CUTOVER; MOVE 1:3 Sent",
                 "CUTOVER; CLOSE; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID MOVE 1:3 Sent",
+                "UID FETCH 1:* FLAGS; UNSELECT; CUTOVER; SELECT INBOX; UID FETCH 3 FLAGS; SELECT INBOX; UID MOVE 1:3 Sent",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1:3 +FLAGS \\Deleted; UID EXPUNGE 1:3",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1,2,3 +FLAGS \\Deleted; UID EXPUNGE 1,2,3",
                 "CUTOVER; SELECT INBOX; UID COPY 1:3 Sent; UID STORE 1 +FLAGS \\Deleted; UID STORE 2 +FLAGS \\Deleted;"
@@ -265,6 +269,8 @@ class StaleSessionTest {
             delimiter = '|',
             value = {
                 "UID STORE 1:3 FLAGS Red | INBOX 1 Red, INBOX 3 Red, Archive 2 Red",
+                "UID SEARCH ALL; UID STORE 2:3 +FLAGS Red | INBOX 1, INBOX 3 Red, Archive 2 Red",
+                "UID SEARCH ALL; SELECT INBOX; UID STORE 1:3 +FLAGS Red | INBOX 1 Red, INBOX 3 Red, Archive 2",
                 "UID MOVE 2 Archive; UID MOVE 1:3 Sent | Archive 2, Sent 1, Sent 3"
             })
     void rangeNamesARetiredUidOnlyIfItsClientIsBehind(String commands, String expectedMessages) throws IOException {
@@ -275,17 +281,50 @@ class StaleSessionTest {
     @ValueSource(strings = {"UID MOVE 1:3 Sent", "UID COPY 1:3 Sent"})
     void transferOfARangeWithAGapAndARetiredUidIsRefusedUntilTheFolderIsListed(String command) throws IOException {
         runAndListMessages("UID MOVE 1 Drafts; CUTOVER");
-        client.run("SELECT INBOX");
+        other.run("SELECT INBOX");
 
-        assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
-        assertThat(client.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
-        assertThat(runAndListMessages("UID FETCH 1:* FLAGS; " + command)).endsWith("Archive 2, Sent 3");
+        assertThat(other.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(other.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(runAndListMessages("OTHER UID FETCH 1:* FLAGS; OTHER " + command))
+                .endsWith("Archive 2, Sent 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UID STORE 1:3 +FLAGS Red",
+                "UID STORE 1:3 FLAGS Red",
+                "UID STORE 2:* +FLAGS Red",
+                "UID MOVE 2:* Sent",
+                "UID COPY 2:9 Sent"
+            })
+    void writeThatWouldSkipARetiredUidIsRefusedUntilTheFolderIsListed(String command) throws IOException {
+        runAndListMessages("UID MOVE 1 Drafts; CUTOVER");
+        other.run("SELECT INBOX");
+
+        assertThat(other.exchange(command).getLast()).startsWith("t NO [EXPUNGEISSUED]");
+        assertThat(runAndListMessages("NOOP")).isEqualTo("INBOX 3, Archive 2");
+        assertThat(runAndListMessages("OTHER UID FETCH 1:* FLAGS; OTHER " + command))
+                .containsPattern("Archive 2(,|$)");
+    }
+
+    @Test
+    void rangeNamesRetiredUidsThatWereNeverAnnounced() throws IOException {
+        client.run("UID FETCH 1:* FLAGS");
+        SERVER.deliver(address, "message 4");
+        SERVER.deliver(address, "message 5");
+        SERVER.cutOver(address, "INBOX", UidSet.of(4, 5), "Archive");
+
+        assertThat(runAndListMessages("UID MOVE 3:5 Sent")).isEqualTo("INBOX 1, INBOX 2, Sent 3, Sent 4, Sent 5");
     }
 
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
+                "UID FETCH 4:* UID | * 4 FETCH (UID 4)",
+                "UID FETCH 9:* UID | * 4 FETCH (UID 4)",
+                "UID SEARCH UID 4:* | * SEARCH 4",
                 "SEARCH SUBJECT fourth | * SEARCH 4",
                 "SEARCH ALL | * SEARCH 1 2 3 4",
                 "UID SEARCH UID * | * SEARCH 4",

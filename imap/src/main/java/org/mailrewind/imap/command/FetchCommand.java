@@ -118,6 +118,10 @@ final class FetchCommand implements Command {
             session.getResources().getPages().holdPage(request, page, lastPage);
             sendPage(session, page, lastPage);
         });
+        if (items.contains(Attribute.UID)) {
+            // The pages have also shown which of the UIDs that were assigned since the last command exist.
+            folder.markListed(spannedUids);
+        }
         markSeen(session, uidsToMarkSeen.toUidSet());
         if (damageRefusal != null) {
             throw damageRefusal;
@@ -202,7 +206,13 @@ final class FetchCommand implements Command {
             folder.announceNewMessages();
         }
         Predicate<MessageInfo> isVisible = message -> folder.isVisible(SelectedFolder.getUid(message));
-        List<MessageInfo> results = page.stream().filter(isVisible).collect(Collectors.toCollection(ArrayList::new));
+        // A new message takes `*` from the former last one, which `N:*` then no longer includes.
+        UidSet currentUids = messages.byUid() && !messages.set().starBounds().isEmpty()
+                ? folder.getView().resolveForRead(messages.set(), true)
+                : UidSet.ALL;
+        List<MessageInfo> results = page.stream()
+                .filter(isVisible.and(message -> currentUids.contains(SelectedFolder.getUid(message))))
+                .collect(Collectors.toCollection(ArrayList::new));
         if (seenStored) {
             markSeen(
                     session,

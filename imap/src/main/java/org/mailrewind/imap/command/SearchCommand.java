@@ -28,7 +28,7 @@ record SearchCommand(
         List<SearchKey> keys,
         boolean usesModseq,
         boolean usesSequenceNumbers,
-        boolean usesLastUid)
+        long maxStarBound)
         implements Command {
     enum ReturnOption {
         MIN,
@@ -69,7 +69,7 @@ record SearchCommand(
                 keys,
                 parser.usesModseq(),
                 parser.usesSequenceNumbers(),
-                parser.usesLastUid());
+                parser.getMaxStarBound());
     }
 
     @Override
@@ -82,7 +82,7 @@ record SearchCommand(
         if (usesModseq) {
             session.enable(Extension.CONDSTORE);
         }
-        if (usesLastUid && !usesSequenceNumbers) {
+        if (maxStarBound > session.getSelectedFolder().getView().getLastUid() && !usesSequenceNumbers) {
             session.getSelectedFolder().pollNewMessages();
         }
         FolderView view = session.getSelectedFolder().getView();

@@ -45,6 +45,9 @@ final class WriteSet {
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
+        if (canListRetiredUids) {
+            return createSelection(addQueuedUids(namedUids)).build();
+        }
         return createSelection(namedUids)
                 .setUnlistedRanges(view.findUnlistedRanges(getUidRanges()).toProto())
                 .build();
@@ -52,43 +55,57 @@ final class WriteSet {
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
     Selection selectForTransfer(boolean isMove) {
-        QueuedUids queuedUids = findQueuedUids(getUidRanges());
-        UidSet uids = (isMove ? namedUids : addMovedUids().union(findMarkedUids())).union(queuedUids.forwarded());
+        UidSet uids = isMove ? namedUids : addMovedUids().union(findMarkedUids());
         if (!isMove && moves.hasForwardedCopy(view.getFolderId())) {
             // The reply to the first of several queued COPY commands reports the expunges of them all.
             uids = uids.union(view.findUnreadExpunges(getUidRanges()));
         }
-        if (!queuedUids.ambiguous().subtract(uids).isEmpty()) {
-            throw ImapException.no("[EXPUNGEISSUED] A repair has moved messages of a UID range out of this folder;"
-                    + " fetch the folder's UIDs, or name single UIDs");
-        }
-        return createSelection(uids, messages.set())
+        return createSelection(addQueuedUids(uids), messages.set())
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
                 .build();
     }
 
     /**
-     * @param forwarded the retired UIDs that the client means
-     * @param ambiguous those that it may mean, in a range that also spans a UID without a message
+     * Returns {@code uids} and the retired UIDs of each range that was built before a cutover. That holds if each UID of
+     * the range exists or is forwarded, and the client cannot know that one is gone or has used it as a bound.
+     *
+     * @throws ImapException if another range spans a retired UID that the client cannot know to be gone
      */
-    private record QueuedUids(UidSet forwarded, UidSet ambiguous) {}
-
-    /**
-     * Finds the retired UIDs of those of {@code ranges} that may have been built before a cutover. The client means them
-     * if each UID of the range exists or is forwarded, and it cannot know that they are gone or has used one as a bound.
-     */
-    private QueuedUids findQueuedUids(UidSet ranges) {
-        UidSet candidates = canListRetiredUids ? view.findRangesOfClientBehind(ranges) : UidSet.EMPTY;
-        if (candidates.isEmpty()) {
-            return new QueuedUids(UidSet.EMPTY, UidSet.EMPTY);
+    private UidSet addQueuedUids(UidSet uids) {
+        if (!canListRetiredUids || !messages.byUid()) {
+            return uids;
         }
-        UidSet absentUids = candidates.subtract(view.intersect(candidates));
-        UidSet retiredUids = folder.findForwardedUids(absentUids);
-        UidSet gaps = absentUids.subtract(retiredUids);
-        UidSet gaplessRanges = FolderView.filterRanges(
-                candidates, (first, last) -> gaps.between(first, last).isEmpty());
-        return new QueuedUids(
-                retiredUids.intersect(gaplessRanges), view.removeKnownAbsentUids(retiredUids.subtract(gaplessRanges)));
+        UidSet closedRanges = FolderView.filterRanges(getUidRanges(), (_, last) -> last < folder.getReceivedUidNext());
+        UidSet candidates =
+                view.findRangesOfClientBehind(closedRanges, view.removeKnownAbsentUids(subtractView(closedRanges)));
+        UidSet absentUids = subtractView(candidates).union(view.removeKnownAbsentUids(subtractView(getOpenRanges())));
+        if (absentUids.isEmpty()) {
+            return uids;
+        }
+        SelectedFolder.ForwardedUids retired = folder.findForwardedUids(absentUids);
+        UidSet gaps = absentUids.subtract(retired.uids());
+        UidSet queuedRanges = FolderView.filterRanges(
+                view.findRangesOfClientBehind(candidates, retired.unknownUids()),
+                (first, last) -> gaps.between(first, last).isEmpty());
+        UidSet result = uids.union(retired.uids().intersect(queuedRanges));
+        if (!retired.unknownUids().subtract(result).isEmpty()) {
+            throw ImapException.no("[EXPUNGEISSUED] A repair has moved messages of a UID range out of this folder;"
+                    + " fetch the folder's UIDs, or name single UIDs");
+        }
+        return result;
+    }
+
+    /** Returns the assigned UIDs of the ranges that end with {@code *} or beyond UIDNEXT. One from UID 1 stands for the whole folder. */
+    private UidSet getOpenRanges() {
+        long uidNext = folder.getReceivedUidNext();
+        UidSet ranges = FolderView.filterRanges(getUidRanges(), (first, last) -> first > 1 && last >= uidNext);
+        UidSet starBounds = messages.set().starBounds().startingAt(2);
+        return ranges.union(starBounds.isEmpty() ? starBounds : UidSet.ALL.startingAt(starBounds.getFirst(0)))
+                .between(1, uidNext - 1);
+    }
+
+    private UidSet subtractView(UidSet uids) {
+        return uids.subtract(view.intersect(uids));
     }
 
     /** For adding \Deleted. */
@@ -107,10 +124,7 @@ final class WriteSet {
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion() {
-        UidSet queuedUids =
-                findQueuedUids(view.findUnlistedRanges(getUidRanges())).forwarded();
-        return createSelection(namedUids.union(findMarkedUids()).union(queuedUids))
-                .build();
+        return createSelection(addQueuedUids(namedUids.union(findMarkedUids()))).build();
     }
 
     Selection selectForExpunge() {

@@ -32,7 +32,7 @@ public final class SearchKeyParser {
     private int keyCount;
     private boolean usesModseq;
     private boolean usesSequenceNumbers;
-    private boolean usesLastUid;
+    private long maxStarBound;
     private boolean hasInvalidText;
 
     public SearchKeyParser(CommandReader reader, Charset charset) {
@@ -57,9 +57,9 @@ public final class SearchKeyParser {
         return usesSequenceNumbers;
     }
 
-    /** Whether a UID key has a lone {@code *}. */
-    public boolean usesLastUid() {
-        return usesLastUid;
+    /** Returns the highest {@link SequenceSet#getMaxStarBound} of the UID keys. */
+    public long getMaxStarBound() {
+        return maxStarBound;
     }
 
     /** Whether a text is not valid in the charset. With replacement characters it would match other texts. */
@@ -107,7 +107,7 @@ public final class SearchKeyParser {
         return switch (name) {
             case "UID" -> {
                 SequenceSet uids = SequenceSet.parse(reader);
-                usesLastUid |= uids.hasLoneStar();
+                maxStarBound = Math.max(maxStarBound, uids.getMaxStarBound());
                 yield new SearchKey.InSet(uids, true);
             }
             case "KEYWORD" -> matchKeyword(reader.readAtom());

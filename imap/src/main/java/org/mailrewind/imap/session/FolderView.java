@@ -1,5 +1,7 @@
 package org.mailrewind.imap.session;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.OpenedFolder;
 import org.mailrewind.imap.syntax.ImapException;
@@ -17,6 +19,8 @@ public final class FolderView {
     private final UidBitmap savedResult = new UidBitmap();
     /** The UIDs whose expunge has been reported, and the retired ones that the session has moved or expunged. */
     private final UidBitmap expungedUids = new UidBitmap();
+    /** The listed ranges of the session's earlier selections of this folder, oldest first. */
+    private final List<ReportedExpunges.Listing> earlierListings = new ArrayList<>(0);
     /** Messages with this UID or a higher one have not been announced. */
     private long uidNext;
     /** One range, or none, that covers every UID whose absence a read may have shown to the client. */
@@ -56,6 +60,21 @@ public final class FolderView {
 
     UidBitmap getExpungedUids() {
         return expungedUids;
+    }
+
+    UidSet getListedRange() {
+        return listedRange;
+    }
+
+    List<ReportedExpunges.Listing> getEarlierListings() {
+        return earlierListings;
+    }
+
+    /** Returns whether an earlier selection has shown the absence of {@code uid}, which left at {@code retiredModseq}. */
+    boolean wasListedAsAbsent(long uid, long retiredModseq) {
+        return earlierListings.stream()
+                .anyMatch(listing ->
+                        listing.modseq() >= retiredModseq && listing.range().contains(uid));
     }
 
     public boolean contains(long uid) {
@@ -156,17 +175,15 @@ public final class FolderView {
     }
 
     /**
-     * Returns those of {@code ranges} that span a UID which the client cannot know to be gone, or have an absent one as a
-     * bound. UID 1 as a lower bound, and an upper bound that was never assigned, only stand for an end of the folder.
+     * Returns those of {@code ranges} that span one of {@code unknownUids}, or have an absent UID as a bound. UID 1 as a
+     * lower bound only stands for the start of the folder.
      */
-    public UidSet findRangesOfClientBehind(UidSet ranges) {
-        UidSet unknownUids = removeKnownAbsentUids(ranges.subtract(uids.intersect(ranges)));
+    public UidSet findRangesOfClientBehind(UidSet ranges, UidSet unknownUids) {
         return filterRanges(
                 ranges,
-                (first, last) -> last < uidNext
-                        && (!unknownUids.between(first, last).isEmpty()
-                                || (first > 1 && !uids.contains(first))
-                                || !uids.contains(last)));
+                (first, last) -> !unknownUids.between(first, last).isEmpty()
+                        || (first > 1 && !uids.contains(first))
+                        || !uids.contains(last));
     }
 
     /**

@@ -1,36 +1,59 @@
 package org.mailrewind.imap.session;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.mailrewind.client.UidSet;
 
-/** The expunges that a session knows of in the folders that it has unselected. A later SELECT restores them. */
+/** What a session knows of the expunges in the folders that it has unselected. A later SELECT restores it. */
 final class ReportedExpunges {
     private static final int MAX_FOLDER_COUNT = 64;
+    private static final int MAX_LISTING_COUNT = 8;
+    private static final int BYTES_PER_LISTING = 128;
 
-    private final SequencedMap<Long, UidBitmap> uidsByFolderId = new LinkedHashMap<>();
+    /** The client knows which UIDs of {@code range} had left the folder at {@code modseq}. */
+    record Listing(UidSet range, long modseq) {}
 
-    /** Saves the expunged UIDs of {@code view}. Beyond {@code MAX_FOLDER_COUNT}, the oldest folder is dropped. */
-    void saveExpunges(FolderView view) {
+    private record SavedState(UidBitmap expungedUids, Deque<Listing> listings) {}
+
+    private final SequencedMap<Long, SavedState> statesByFolderId = new LinkedHashMap<>();
+
+    /** Saves the state of {@code view} at {@code modseq}. Beyond either limit, the oldest folder or listing is dropped. */
+    void saveExpunges(FolderView view, long modseq) {
+        Deque<Listing> listings = new ArrayDeque<>(view.getEarlierListings());
+        UidSet range = view.getListedRange();
+        if (!range.isEmpty()) {
+            listings.removeIf(listing -> listing.range().subtract(range).isEmpty());
+            listings.addLast(new Listing(range, modseq));
+        }
+        if (listings.size() > MAX_LISTING_COUNT) {
+            listings.removeFirst();
+        }
         UidBitmap uids = view.getExpungedUids();
-        if (uids.isEmpty()) {
+        if (uids.isEmpty() && listings.isEmpty()) {
             return;
         }
         uids.compact();
-        uidsByFolderId.putLast(view.getFolderId(), uids);
-        if (uidsByFolderId.size() > MAX_FOLDER_COUNT) {
-            uidsByFolderId.pollFirstEntry();
+        statesByFolderId.putLast(view.getFolderId(), new SavedState(uids, listings));
+        if (statesByFolderId.size() > MAX_FOLDER_COUNT) {
+            statesByFolderId.pollFirstEntry();
         }
     }
 
-    /** Moves the saved UIDs of the folder of {@code view} into that view. */
+    /** Moves the saved state of the folder of {@code view} into that view. */
     void restoreExpunges(FolderView view) {
-        UidBitmap uids = uidsByFolderId.remove(view.getFolderId());
-        if (uids != null) {
-            view.getExpungedUids().addAll(uids);
+        SavedState state = statesByFolderId.remove(view.getFolderId());
+        if (state != null) {
+            view.getExpungedUids().addAll(state.expungedUids());
+            view.getEarlierListings().addAll(state.listings());
         }
     }
 
     long estimateBytes() {
-        return UidBitmap.estimateBytes(uidsByFolderId.values().toArray(UidBitmap[]::new));
+        return statesByFolderId.values().stream()
+                .mapToLong(state -> UidBitmap.estimateBytes(state.expungedUids())
+                        + (long) BYTES_PER_LISTING * state.listings().size())
+                .sum();
     }
 }

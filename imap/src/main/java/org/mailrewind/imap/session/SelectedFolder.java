@@ -24,6 +24,7 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.client.proto.MessageInfo;
 import org.mailrewind.client.proto.OpenedFolder;
+import org.mailrewind.client.proto.RetiredUids;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UidRanges;
 import org.mailrewind.imap.syntax.FlagSyntax;
@@ -130,9 +131,14 @@ public final class SelectedFolder {
         return pending.getCursor().getModseq();
     }
 
+    /** Returns the folder's UIDNEXT as far as changes have been received. The view's ends with its last announced message. */
+    public long getReceivedUidNext() {
+        return Integer.toUnsignedLong(pending.getStatus().getUidNext());
+    }
+
     /** Records that a response may tell the client which of {@code candidates} exist. */
     public void markListed(UidSet candidates) {
-        view.markListed(candidates);
+        view.markListed(candidates.between(1, getReceivedUidNext() - 1));
         session.getPendingMoves().recordListing(view, candidates);
     }
 
@@ -365,21 +371,31 @@ public final class SelectedFolder {
                 });
     }
 
+    /** Retired UIDs, of which the client cannot know that {@code unknownUids} are gone. */
+    public record ForwardedUids(UidSet uids, UidSet unknownUids) {}
+
     /** Returns those of {@code uids} that a cutover has retired, and that are still forwarded. */
-    public UidSet findForwardedUids(UidSet uids) {
+    public ForwardedUids findForwardedUids(UidSet uids) {
         UidSet.Builder forwarded = new UidSet.Builder();
+        UidSet.Builder unlisted = new UidSet.Builder();
         Selection.Builder selection = Selection.newBuilder().setFolderId(view.getFolderId());
         session.getMailbox()
                 .readBeforeWrite(() -> readPages(
                         uids,
                         batch -> MailboxRequest.newBuilder().setListRetiredUids(selection.setUids(batch)),
                         (response, rest) -> {
-                            response.getRetiredUids()
-                                    .getUidsList()
-                                    .forEach(uid -> forwarded.add(Integer.toUnsignedLong(uid)));
+                            RetiredUids retired = response.getRetiredUids();
+                            for (int index = 0; index < retired.getUidsCount(); index++) {
+                                long uid = Integer.toUnsignedLong(retired.getUids(index));
+                                forwarded.add(uid);
+                                if (retired.getModseqsCount() == 0
+                                        || !view.wasListedAsAbsent(uid, retired.getModseqs(index))) {
+                                    unlisted.add(uid);
+                                }
+                            }
                             return rest;
                         }));
-        return forwarded.build();
+        return new ForwardedUids(forwarded.build(), view.removeKnownAbsentUids(unlisted.build()));
     }
 
     /**

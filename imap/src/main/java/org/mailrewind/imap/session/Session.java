@@ -142,7 +142,7 @@ public final class Session {
 
     public void unselectFolder() {
         if (selectedFolder != null) {
-            reportedExpunges.saveExpunges(selectedFolder.getView());
+            reportedExpunges.saveExpunges(selectedFolder.getView(), selectedFolder.getReportedModseq());
         }
         selectedFolder = null;
     }

@@ -51,6 +51,14 @@ public record SequenceSet(UidSet singles, UidSet ranges, UidSet starBounds, bool
         return hasStar && starBounds.isEmpty();
     }
 
+    /** Returns the highest number that is paired with {@code *}: {@code MAX_UID} for a lone one, and zero without one. */
+    public long getMaxStarBound() {
+        if (starBounds.isEmpty()) {
+            return hasStar ? UidSet.MAX_UID : 0;
+        }
+        return starBounds.getLast(starBounds.getRangeCount() - 1);
+    }
+
     public SequenceSet withoutSavedResult() {
         return new SequenceSet(singles, ranges, starBounds, hasStar, false);
     }

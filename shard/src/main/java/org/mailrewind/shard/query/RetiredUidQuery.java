@@ -30,6 +30,7 @@ final class RetiredUidQuery {
                 if (message != null && redirect.leadsTo(message)) {
                     result.addUids((int) redirect.uid())
                             .addMessageIds(message.id().value())
+                            .addModseqs(redirect.modseq())
                             .addLiveUids(message.folderId() == folderId ? (int) message.uid() : 0);
                 }
                 return true;
