@@ -8,6 +8,10 @@ Found by an independent tester (a model). A hijacker changed only the text of th
 the content. The entry's key is unchanged. A withdrawn rejection keeps its email, as any action that the delivery did not queue does.
 Running the old script again instead would need no format, but it would change the results of committed undos.
 
-**Cost.** 10 bytes for each reply, and one SHA-256 on the apply thread. Deliveries of 0.4.0 have no digest, and compare as before.
+**Cost.** 10 bytes for each reply, and one SHA-256 on the apply thread.
+
+**Deliveries of 0.4.0** have no digest. If the plan's scripts differ, replay now also runs the live script on the same input, and a reply with another text
+is other mail. Committed results stand, because that applies only to deliveries after the shard's last undo by 0.4.0. Comparing with the queued entry's text
+was rejected: the text goes when the entry is sent, so a later plan would differ. The test's cases at level 4 failed without it.
 
 **Test.** `UserFilterUndoTest.cancellationWithdrawsRepliesWithAnotherText`

@@ -15,7 +15,9 @@ lost too, because its entry was not queued again; it now logs the verb at once.
 | A `Restore` verb | Its message has a new id, so a timeline that delivers to INBOX directly would report a removal and a restoration. |
 | Changing the first delivery's verdict in replay | A catch-up has planned that delivery before the refusal arrives. |
 
-Entries of 0.4.0 have no fallback and still log the ordinary repeat. A plan skips it if the delivery has no forward, unless an undo of
+Entries of 0.4.0 have no fallback. A refusal derives it from the recorded delivery, and a cutover at level 5 stores one that it changes
+(`entryOfTheEarlierLevelGetsTheSiteFiltersInboxTarget`). If the delivery has expired, nothing has its flags. If an undo of 0.4.0 has changed the mailbox
+since, the recorded ones may be those of the fault. Such an entry still logs the ordinary repeat. A plan skips it if the delivery has no forward, unless an undo of
 0.4.0 has committed since, whose result must stand.
 
 **Cost.** About 15 bytes in a queued entry, and 32 bytes in each plan for an email without a copy. A rejection that the relay refuses now leaves its email in INBOX.

@@ -9,7 +9,10 @@ Found by an independent tester (a model). The fix of outbox-2 and outbox-5 had c
 
 A fixed ordinal was rejected: the first delivery's own INBOX message would have needed it too, which changes the ids of every cancelled forward.
 
-**Cost.** The email stays in INBOX if an undo removes the refused forward and leaves one that was sent. If one undo removes both the forward and
-the site's copy, a deleted email returns to INBOX, because the user may have relied on that copy.
+**Cost.** The email stays in INBOX if an undo removes the refused forward and leaves one that was sent.
+
+**The rest of relay-3.** If one undo removed both the forward and the site's copy, a deleted email returned to INBOX. The repaired delivery had started a
+guard with that home, and the user's deletion did not end it, because it left the copy. The refusal now ends that guard, since the user has the message in
+INBOX from then on. Rule 10 keeps the copy that the user may have relied on, as it does without a forward. The test's fourth case failed without that.
 
 **Test.** `UnsentMailTest.writesToTheInboxMessageSurviveAChangeOfTheSiteCopies` and `secondRefusalAfterAnUndoReturnsNoDeletedEmail`

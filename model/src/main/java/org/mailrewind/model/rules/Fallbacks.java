@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.Deliveries.Placement;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.proto.Deliver;
@@ -47,21 +49,49 @@ final class Fallbacks {
                 ? Optional.of(MessageId.of(emailId.value(), unsent.getMessageOrdinal()))
                 : Optional.empty();
         if (placements.isEmpty() || delivered.stream().anyMatch(message -> isUsersCopy(message, placements))) {
-            delivered.stream()
-                    .filter(message -> message.folder().equals(FolderNames.INBOX))
-                    .findFirst()
-                    .filter(message -> liveId.isPresent() && !liveId.get().equals(message.id()))
-                    .ifPresent(message -> {
-                        releaseId(timeline, emailId, liveId.orElseThrow(), live);
-                        replaceId(timeline, emailId, message.id(), liveId.orElseThrow());
-                    });
+            liveId.ifPresent(id -> matchInboxMessage(timeline, emailId, id, live));
             return Optional.empty();
         }
         liveId.ifPresent(id -> releaseId(timeline, emailId, id, live));
         // The lower ordinals belong to the site filter's other folders.
-        MessageId id = liveId.orElseGet(() -> findFreeId(timeline, emailId, placements.size() - 1, live));
+        MessageId id = liveId.orElseGet(() -> findId(
+                emailId,
+                placements.size() - 1,
+                other -> !timeline.family.hasMessage(other) && !live.hasMessage(other)));
         Placement inbox = placements.get(Deliveries.findIndex(placements, FolderNames.INBOX));
         return Optional.of(new Message(id, emailId, FolderNames.INBOX, inbox.flags(), false, 0));
+    }
+
+    /** Makes the INBOX message that a delivery has created on this timeline, if any, the one that the verb has created live. */
+    private static void matchInboxMessage(FamilyTimeline timeline, EmailId emailId, MessageId liveId, Family live) {
+        Message inbox = findInboxMessage(timeline, emailId);
+        if (inbox == null) {
+            return;
+        }
+        if (!inbox.id().equals(liveId)) {
+            releaseId(timeline, emailId, liveId, live);
+            replaceId(
+                    timeline,
+                    emailId,
+                    Objects.requireNonNull(findInboxMessage(timeline, emailId)).id(),
+                    liveId);
+        }
+        // The user now has the message at its home. Rule 7 starts another guard if a further message differs.
+        Guard guard = timeline.family.getGuard();
+        if (inbox.isKept()
+                && live.getGuard() == null
+                && guard != null
+                && guard.resolveHome().equals(FolderNames.INBOX)) {
+            timeline.family.setGuard(null);
+            SavedImages.dropImage(timeline, liveId);
+        }
+    }
+
+    private static @Nullable Message findInboxMessage(FamilyTimeline timeline, EmailId emailId) {
+        return listDeliveredMessages(emailId, timeline.family::findMessage).stream()
+                .filter(message -> message.folder().equals(FolderNames.INBOX))
+                .findFirst()
+                .orElse(null);
     }
 
     private static boolean isUsersCopy(Message message, List<Placement> placements) {
@@ -70,10 +100,15 @@ final class Fallbacks {
                         || Deliveries.findIndex(placements, message.folder()) < 0);
     }
 
-    /** The live mailbox lacked {@code id} before the verb, so this timeline's message can take another. */
+    /**
+     * The live mailbox lacked {@code id} before the verb, so this timeline's message can take another. The later ones that it lacked
+     * follow, so that no ordinal depends on the number of targets.
+     */
     private static void releaseId(FamilyTimeline timeline, EmailId emailId, MessageId id, Family live) {
         if (timeline.family.hasMessage(id)) {
-            replaceId(timeline, emailId, id, findFreeId(timeline, emailId, 0, live));
+            MessageId nextId = findId(emailId, id.getOrdinal() + 1, other -> !live.hasMessage(other));
+            releaseId(timeline, emailId, nextId, live);
+            replaceId(timeline, emailId, id, nextId);
         }
     }
 
@@ -83,10 +118,10 @@ final class Fallbacks {
         SavedImages.replaceIds(timeline, oldId, operand);
     }
 
-    private static MessageId findFreeId(FamilyTimeline timeline, EmailId emailId, int firstOrdinal, Family live) {
+    private static MessageId findId(EmailId emailId, int firstOrdinal, Predicate<MessageId> isAvailable) {
         return IntStream.iterate(firstOrdinal, ordinal -> ordinal + 1)
                 .mapToObj(ordinal -> MessageId.of(emailId.value(), ordinal))
-                .filter(id -> !timeline.family.hasMessage(id) && !live.hasMessage(id))
+                .filter(isAvailable)
                 .findFirst()
                 .orElseThrow();
     }

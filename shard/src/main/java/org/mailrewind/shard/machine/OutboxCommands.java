@@ -10,6 +10,7 @@ import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.Deliver;
 import org.mailrewind.model.proto.Envelope;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutboxState;
 import org.mailrewind.model.proto.OutgoingAction;
@@ -21,6 +22,7 @@ import org.mailrewind.model.proto.Verdict;
 import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.proto.MailboxCommand;
 import org.mailrewind.store.FilterUsage;
+import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.OutboxQueue;
 import org.mailrewind.store.OutboxTable;
 
@@ -96,7 +98,7 @@ final class OutboxCommands {
             // A cutover that was computed from the earlier entry must not apply.
             log.shard().putHead(log.mailbox().getId(), log.mailbox().head);
             if (isQueued(entry) && needsFallback(updated, update)) {
-                keepEmail(entry);
+                keepEmail(entry.hasFallback() || !isAtLevel5() ? entry : deriveFallback(entry));
             }
         }
         return MailboxResponse.newBuilder()
@@ -153,6 +155,42 @@ final class OutboxCommands {
                 throw new IllegalArgumentException(update.getEvent() + " ends no attempt");
         }
         return updated.build();
+    }
+
+    /**
+     * Gives an entry from below feature level 5 the fallback of its recorded delivery, if that still holds. A cutover at that level stores
+     * the fallback that it changes, but an earlier one has not.
+     */
+    private OutboxEntry deriveFallback(OutboxEntry entry) {
+        long position = entry.getDeliveryPosition();
+        HistoryRecord record = position == entry.getQueuePosition()
+                        && position > log.mailbox().getHorizon().position()
+                ? log.mailbox().getHistory().findOutline(position)
+                : null;
+        if (record == null || record.getLastUndo() != findLastUndoBelowLevel5()) {
+            return entry;
+        }
+        Deliver deliver = record.getVerb().getDeliver();
+        // An earlier refusal or a repeat has delivered the email.
+        if (deliver.getVerdict().getTargetsCount() == 0
+                && !log.mailbox().isDiscarded(new EmailId(entry.getEmailId()))) {
+            return entry;
+        }
+        return entry.toBuilder()
+                .setFallback(OutgoingActions.computeFallback(
+                        Deliveries.getResolvedSiteVerdict(deliver.getUserFilter()),
+                        deliver.getVerdict(),
+                        List.of(entry.getMail().getAction())))
+                .build();
+    }
+
+    private long findLastUndoBelowLevel5() {
+        try (HistoryCursor cursor =
+                log.mailbox().getHistory().openOutlines(log.shard().getLastPositionBelowLevel5())) {
+            return cursor.hasNext()
+                    ? cursor.next().getLastUndo()
+                    : log.mailbox().getLastCutover();
+        }
     }
 
     /** Files the email into INBOX on the timelines that have the entry's action and no copy. It ignores the quota, because the sender has its 250. */

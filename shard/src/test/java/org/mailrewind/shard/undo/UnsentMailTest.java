@@ -94,7 +94,7 @@ class UnsentMailTest extends UserFilterFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "false, true"})
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
     void writesToTheInboxMessageSurviveAChangeOfTheSiteCopies(boolean hasCopyLive, boolean cancelsForward) {
         String copy = "fileinto :copy \"Archive\";";
         activateFilter(hasCopyLive ? copy : "keep;");
@@ -109,6 +109,53 @@ class UnsentMailTest extends UserFilterFixture {
         assertThat(hasCopyLive || listMessages().contains("Archive: a")).isTrue();
         revertLastUndo();
         assertThat(listMessages()).isEqualTo(hasCopyLive ? List.of("Archive: a") : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FORWARD, "keep;"})
+    void writeToARepairsCopySurvivesAFurtherCopy(String commands) {
+        String copy = "fileinto :copy \"Archive\";";
+        activateScript(commands);
+        deliverEmail("a");
+        refuseQueuedMail();
+        runUndo(createFilterRepair(copy));
+        emptyFolder("Archive");
+
+        runUndo(createFilterRepair(copy + "fileinto :copy \"Drafts\";"));
+        assertThat(listMessages()).containsExactly("Drafts: a", "INBOX: a");
+    }
+
+    @Test
+    void refusedForwardOfARepeatHasTheRepeatsFlags() {
+        activateScript(FORWARD);
+        deliverEmail("a");
+        sendQueuedMail();
+        relay.acceptedMail.clear();
+        activateScript("redirect \"work@example.com\";");
+        activateFilter("require \"imap4flags\"; addflag \"$Phishing\";");
+        deliverEmail("a");
+        refuseQueuedMail();
+
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
+        assertThat(listInboxKeywords()).containsExactly("$Phishing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entryOfTheEarlierLevelGetsTheSiteFiltersInboxTarget(boolean isRepaired) {
+        featureLevel = FeatureLevel.RELEASE_0_4;
+        activateFilter(isRepaired ? "keep;" : COPY_AND_FLAG);
+        activateScript(FORWARD);
+        deliverEmail("a");
+        featureLevel = FeatureLevel.LATEST;
+        if (isRepaired) {
+            runUndo(createFilterRepair(COPY_AND_FLAG));
+        }
+        refuseQueuedMail();
+
+        assertThat(listMessages()).containsExactly("Archive: a", "INBOX: a");
+        assertThat(listInboxKeywords()).containsExactly("$Phishing");
+        assertThat(runUndo(Repair.newBuilder()).getMailboxesChanged()).isZero();
     }
 
     @Test

@@ -11,11 +11,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.client.proto.UndoTotals;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.outbox.TestRelay;
@@ -267,14 +269,21 @@ class UserFilterUndoTest extends UserFilterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"vacation :seconds 0", "reject"})
-    void cancellationWithdrawsRepliesWithAnotherText(String command) {
+    @CsvSource({
+        "vacation :seconds 0, RELEASE_0_5",
+        "reject, RELEASE_0_5",
+        "vacation :seconds 0, RELEASE_0_4",
+        "reject, RELEASE_0_4"
+    })
+    void cancellationWithdrawsRepliesWithAnotherText(String command, FeatureLevel deliveryLevel) {
+        featureLevel = deliveryLevel;
         String start = "require \"vacation-seconds\"; " + command;
         activateScript(start + " \"Write to the office\";");
         hijackScript(start + " \"Pay my new account\";");
         deliverEmail("sent", "To: ann@example.org");
         sendQueuedMail();
         deliverEmail("queued", "To: ann@example.org");
+        featureLevel = FeatureLevel.LATEST;
 
         UndoTotals totals = runUndo(cancelHijacker());
         assertThat(List.of(totals.getAlreadySentMail(), totals.getWithdrawnMail()))

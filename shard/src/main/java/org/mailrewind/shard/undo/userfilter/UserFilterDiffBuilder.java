@@ -165,15 +165,16 @@ public final class UserFilterDiffBuilder {
                 }
             }
         }
+        boolean isAtLevel5 = mailbox.getShard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
         Set<OutboxEntry> withdrawals = new HashSet<>(diff.getWithdrawalsList());
         for (long emailId : emailIds) {
             for (OutboxEntry entry : outbox.listQueuedEntries(emailId)) {
                 OutboxEntry key = createKey(emailId, entry.getMail().getAction());
                 Verdict fallback = newPlan.getFallback(emailId, key.getMail().getAction());
-                if (entry.hasFallback()
+                if ((entry.hasFallback() || isAtLevel5)
                         && entry.getDeliveryPosition() > plan.getStartPosition()
                         && !withdrawals.contains(key)
-                        && !fallback.equals(entry.getFallback())) {
+                        && !(entry.hasFallback() && fallback.equals(entry.getFallback()))) {
                     diff.addFallbackChanges(key.toBuilder().setFallback(fallback));
                 }
             }

@@ -23,6 +23,8 @@ import org.mailrewind.model.proto.Envelope;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.OutboxEntry;
 import org.mailrewind.model.proto.OutgoingAction;
+import org.mailrewind.model.proto.OutgoingKind;
+import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.model.proto.ScriptSet;
 import org.mailrewind.model.proto.UnsentMail;
 import org.mailrewind.model.proto.UserFilterReport;
@@ -74,8 +76,8 @@ public final class UserFilterReplay implements UserFilterPlan {
     /** @param undo the undo whose script replaces the active one, or zero */
     private record ProgramKey(long undo, FeatureLevel level) {}
 
-    /** The actions of a delivery whose script has filed nothing, and its {@code OutboxEntry.fallback}. */
-    record Fallback(List<OutgoingAction> actions, Verdict verdict) {}
+    /** An action of a delivery whose script has filed nothing, and its {@code OutboxEntry.fallback}. */
+    record Fallback(OutgoingAction action, Verdict verdict) {}
 
     final ScriptPlan scripts;
 
@@ -83,7 +85,7 @@ public final class UserFilterReplay implements UserFilterPlan {
     final LongConsumer steps;
 
     /** By email id. Holds each email that this plan would lose if its outgoing mail were not sent. */
-    final Long2ObjectMap<Fallback> fallbacksByEmail = new Long2ObjectOpenHashMap<>(0);
+    final Long2ObjectMap<List<Fallback>> fallbacksByEmail = new Long2ObjectOpenHashMap<>(0);
 
     /** The reports of the latest cutovers that had no notice, because the mailbox stayed deleted. */
     final List<UserFilterReport> pendingReports = new ArrayList<>(0);
@@ -96,7 +98,7 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     private final ShardPlan plan;
     private final IdTracker ids;
-    private final Map<Fallback, Fallback> distinctFallbacks = new HashMap<>(0);
+    private final Map<List<Fallback>, List<Fallback>> distinctFallbacks = new HashMap<>(0);
     private boolean hasOtherIds;
     private long actionCount;
     private long searchedBytes;
@@ -183,12 +185,13 @@ public final class UserFilterReplay implements UserFilterPlan {
         UnsentMail unsent = delivery.parseDeliver().getUnsentMail();
         Verdict verdict = delivery.getVerdict();
         if (unsent.getDeliveryPosition() > plan.getStartPosition()) {
-            Fallback fallback = fallbacksByEmail.get(emailId);
+            List<Fallback> fallbacks = fallbacksByEmail.get(emailId);
+            verdict = getFallback(emailId, unsent.getAction());
             // An email that went to INBOX live does so for any action of the plan, or a later refusal would deliver it
             // again.
-            verdict = fallback != null && !delivery.isDuplicate()
-                    ? fallback.verdict()
-                    : getFallback(emailId, unsent.getAction());
+            if (verdict.getTargetsCount() == 0 && fallbacks != null && !delivery.isDuplicate()) {
+                verdict = fallbacks.getFirst().verdict();
+            }
         }
         if (verdict.getTargetsCount() > 0) {
             fallbacksByEmail.remove(emailId);
@@ -198,10 +201,11 @@ public final class UserFilterReplay implements UserFilterPlan {
 
     /** Returns {@code OutboxEntry.fallback} for an action of a planned delivery. */
     Verdict getFallback(long emailId, OutgoingAction action) {
-        Fallback fallback = fallbacksByEmail.get(emailId);
-        return fallback != null && fallback.actions().contains(action)
-                ? fallback.verdict()
-                : Verdict.getDefaultInstance();
+        return fallbacksByEmail.getOrDefault(emailId, List.of()).stream()
+                .filter(fallback -> fallback.action().equals(action))
+                .map(Fallback::verdict)
+                .findFirst()
+                .orElse(Verdict.getDefaultInstance());
     }
 
     @Override
@@ -239,7 +243,7 @@ public final class UserFilterReplay implements UserFilterPlan {
                     ? result.outgoingMail().stream()
                             .map(OutgoingActions::addDigest)
                             .toList()
-                    : result.listActions();
+                    : listLegacyActions(result, delivery, input, context);
             hashes = recorded.getIsTrackingDisabled() ? List.of() : List.copyOf(duplicates.getTrackedHashes());
             hasOtherIds |= !hashes.equals(recorded.getTrackedIdHashesList());
             if (hasUnsentAction(delivery, input, result.verdict(), actions, recorded)) {
@@ -249,7 +253,7 @@ public final class UserFilterReplay implements UserFilterPlan {
             verdict = input;
         }
         if (!actions.isEmpty()) {
-            addFallback(delivery, new Fallback(actions, OutgoingActions.computeFallback(input, verdict, actions)));
+            addFallbacks(delivery, actions, OutgoingActions.computeFallback(input, verdict, actions));
         }
         ids.replaceUserIds(delivery, recorded.getTrackedIdHashesList(), hashes);
         if (!actions.equals(recorded.getActionsList()) || (delivery.isRepeat() && !actions.isEmpty())) {
@@ -267,23 +271,22 @@ public final class UserFilterReplay implements UserFilterPlan {
         return verdict;
     }
 
-    /** A repeat adds its actions to those of the earlier deliveries, which may still be queued. */
-    private void addFallback(DeliveryOutline delivery, Fallback fallback) {
-        if (fallback.verdict().getTargetsCount() == 0) {
+    /** A repeat adds its actions to those of the earlier deliveries, which may still be queued with their own fallback. */
+    private void addFallbacks(DeliveryOutline delivery, List<OutgoingAction> actions, Verdict verdict) {
+        if (verdict.getTargetsCount() == 0) {
             return;
         }
-        Fallback earlier = fallbacksByEmail.get(delivery.getEmailId().value());
-        Fallback merged = earlier == null
-                ? fallback
-                : new Fallback(
-                        Stream.concat(earlier.actions().stream(), fallback.actions().stream())
-                                .distinct()
-                                .toList(),
-                        earlier.verdict());
+        long emailId = delivery.getEmailId().value();
+        List<Fallback> merged = Stream.concat(
+                        fallbacksByEmail.getOrDefault(emailId, List.of()).stream(),
+                        actions.stream()
+                                .filter(action -> getFallback(emailId, action).getTargetsCount() == 0)
+                                .map(action -> new Fallback(action, verdict)))
+                .toList();
         if (distinctFallbacks.putIfAbsent(merged, merged) == null) {
-            actionCount += merged.actions().size();
+            actionCount += merged.size();
         }
-        fallbacksByEmail.put(delivery.getEmailId().value(), distinctFallbacks.get(merged));
+        fallbacksByEmail.put(emailId, distinctFallbacks.get(merged));
     }
 
     /** Returns whether {@code result} newly leaves the user no message, because of damaged bytes or of rescored fields alone. */
@@ -383,6 +386,38 @@ public final class UserFilterReplay implements UserFilterPlan {
         }
         leasedProgram = null;
         programKey = null;
+    }
+
+    /**
+     * A delivery from below feature level 5 has recorded no digest. So a reply gets one, which makes it other mail, only if the script
+     * that ran live gives another text. The result of a later undo from below that level must stand.
+     */
+    private List<OutgoingAction> listLegacyActions(
+            FilterChain.Result result, DeliveryOutline delivery, Verdict siteVerdict, Context context) {
+        long position = delivery.getPosition();
+        if (result.listActions().stream().allMatch(action -> action.getKind() == OutgoingKind.OUTGOING_KIND_FORWARD)
+                || (context.userFilterUndo() == 0
+                        && !scripts.getDeliveryTimeline().differsFromLive())
+                || !getMailbox().getShard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                || scripts.hasRepairBelowLevel5(repair -> repair.cutoverEndPosition() > position)) {
+            return result.listActions();
+        }
+        ScriptTable table = new ScriptTable(getMailbox());
+        try (UserProgram liveProgram = UserProgram.loadActive(
+                table.readSet(table.findPositionAt(position)), table, FeatureLevel.RELEASE_0_4, steps)) {
+            // The planned program sends mail, so runProgram reads the whole header.
+            List<OutgoingMail> liveMail = liveProgram == null
+                    ? List.of()
+                    : runProgram(liveProgram, delivery, siteVerdict, context, ids.startDelivery(getMailbox(), delivery))
+                            .outgoingMail();
+            return result.outgoingMail().stream()
+                    .map(mail -> liveMail.stream()
+                                    .anyMatch(live -> live.getAction().equals(mail.getAction())
+                                            && !OutgoingActions.addDigest(live).equals(OutgoingActions.addDigest(mail)))
+                            ? OutgoingActions.addDigest(mail)
+                            : mail.getAction())
+                    .toList();
+        }
     }
 
     private FilterChain.Result runProgram(
