@@ -31,3 +31,9 @@ fix it, and was not tried.
 **Tests.** `CommandsTest.runCommitsWithoutAnOversizedMailbox` and `revisedRepairIncludesAnOversizedMailboxAgain` failed with the skip
 disabled. `CappedHeapTest` checks the mark. `LargeUndoIT` expected the abort, and now expects the commit. `limits/large_mailbox_aborts_undo.py`
 now also demands that a second mailbox is repaired and that the large one is reported; it exits with 0.
+
+## In 0.5.0
+
+A skipped mailbox's history is now [held](../design/mailbox-horizons.md), which removes the loss of the failed attempt. So from feature level 5 the commit skips an oversized mailbox too, lists it,
+and exits with 1. That includes a notice above 1.5 GB, which counted as an ordinary failure. The cost: after a restart with a larger heap, the mailbox needs a new undo instead of another `undo commit`.
+`ConcurrentUndoCommandsTest.commitSkipsAMailboxThatHasOutgrownItsLimit` and `limits/grown_mailbox_blocks_commit.py` show it. That script's setup now repeats a `COPY` that gets `NO [INUSE]`.

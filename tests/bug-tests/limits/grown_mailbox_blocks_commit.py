@@ -10,7 +10,7 @@ import argparse
 import sys
 
 sys.dont_write_bytecode = True
-from harness import Cluster, run_check
+from harness import Cluster, SetupError, run_check
 
 ADDRESS = "user@example.com"
 
@@ -27,7 +27,10 @@ def check_commit(arguments: argparse.Namespace) -> tuple[bool, str]:
         session = cluster.open_imap(ADDRESS, timeout=600)
         session.require_ok("SELECT INBOX")
         for _ in range(4 if arguments.control else 20):
-            session.require_ok("COPY 1:* INBOX")
+            while (reply := session.run_command("COPY 1:* INBOX")[0]).startswith("NO [INUSE]"):
+                pass
+            if not reply.startswith("OK"):
+                raise SetupError(f"COPY returned {reply}")
         print(cluster.run_cli("undo", "commit", timeout=600))
         status = cluster.run_json("undo", "status")
         return status["state"] != "committed", f"the undo is {status['state']}; error: {status.get('error')}"

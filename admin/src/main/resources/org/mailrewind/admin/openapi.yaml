@@ -1045,6 +1045,7 @@ components:
         failed_mailboxes: {type: array, items: {properties: {address: {type: string}, error: {type: string}}}}
         skipped_mailboxes: {type: array, items: {type: string}}
         omission: {type: [string, "null"], description: "The shards or the later mail that the commit has left out"}
+        preview_warning: {type: [string, "null"], description: "Names the overlapping commits and the omitted shards by which the commit can differ from the preview"}
         shortened_mailboxes:
           type: array
           description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history
@@ -1091,6 +1092,7 @@ components:
         already_sent_mail: {type: integer, description: The sent mail that the repaired timeline would not have sent}
         skipped_mailboxes: {type: array, items: {type: string}}
         omission: {type: [string, "null"], description: "The shards or the later mail that the commit has left out"}
+        preview_warning: {type: [string, "null"], description: "Names the overlapping commits and the omitted shards by which the commit can differ from the preview"}
         shortened_mailboxes:
           type: array
           description: Repaired only from a later point, because their own removals made the retention budget reclaim their earlier history

@@ -46,13 +46,14 @@ public final class OperatorChanges {
         return bytesByPosition;
     }
 
-    /** Returns the latest {@code limit} operations that began at the horizon or later, by id. */
+    /** Returns the latest {@code limit} operations that began at the oldest horizon of the shard and its mailboxes or later, by id. */
     public static SortedMap<Long, StoredOperation> listRetainedOperations(ShardReader shard, int limit) {
+        long horizonPosition = MailboxHorizons.findOldest(shard).position();
         TreeMap<Long, StoredOperation> operationsById = new TreeMap<>();
         try (Cursor operations = shard.rows.scan(META, Keys.of(Keys.OPERATION, 0), Keys.getEnd(Keys.OPERATION))) {
             while (operations.next()) {
                 StoredOperation operation = StoredOperation.decode(operations.getValue());
-                if (operation.started() && operation.startPosition() >= shard.getHorizonPosition()) {
+                if (operation.started() && operation.startPosition() >= horizonPosition) {
                     operationsById.put(new Decoder(operations.getKey(), 1).readOrdered(), operation);
                 }
                 if (operationsById.size() > limit) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.AdminToken;
 import org.mailrewind.admin.http.Json;
@@ -85,6 +86,7 @@ final class UndoJson {
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         json.put("omission", Json.toNullIfEmpty(undo.getOmission()));
+        json.put("preview_warning", describePreviewDifference(undo));
         json.set("shortened_mailboxes", describeErrors(undo.getSummary().getShortenedMailboxesList()));
         addProgress(json, undo);
         return json.set("verification", undo.hasVerification() ? describeVerification(undo) : null);
@@ -125,6 +127,7 @@ final class UndoJson {
         json.set("rescan", describeRescan(undo));
         json.set("oversized_mailboxes", describeErrors(undo.getOversizedMailboxesList()));
         json.put("omission", Json.toNullIfEmpty(undo.getOmission()));
+        json.put("preview_warning", describePreviewDifference(undo));
         json.set("shortened_mailboxes", describeErrors(undo.getSummary().getShortenedMailboxesList()));
         json.set("skipped_mailboxes", Json.toArray(listSkippedAddresses(undo)));
         json.set("unavailable_shards", Json.toArray(summary.getUnavailableShardsList()));
@@ -133,6 +136,25 @@ final class UndoJson {
         json.set("unchanged_totals", Json.toArray(totals.getUnchangedTotalsList(), UnchangedVerdicts::describeTotal));
         json.set("verdict_changes", Json.toArray(totals.getVerdictChangesList(), MailJson::describeVerdictChange));
         return json.set("most_changed", Json.toArray(totals.getMostChangedList(), UndoJson::describeMailboxTotal));
+    }
+
+    /** Returns why the commit's changes can differ from the preview by more than users' later actions, or null. */
+    private static @Nullable String describePreviewDifference(Undo undo) {
+        List<String> causes = new ArrayList<>();
+        if (undo.getOverlappingCommitsCount() > 0) {
+            causes.add("these undos of an overlapping scope were committing after its replay began: "
+                    + undo.getOverlappingCommitsList().stream()
+                            .map(Names::formatUndo)
+                            .collect(Collectors.joining(", ")));
+        }
+        if (undo.getUnpreviewedShardsCount() > 0) {
+            causes.add("its replay omitted the unavailable shards " + undo.getUnpreviewedShardsList());
+        }
+        if (causes.isEmpty() || undo.getState() == UndoState.UNDO_STATE_ABORTED) {
+            return null;
+        }
+        return "The commit can differ from the preview, because " + String.join(", and ", causes)
+                + (undo.getCommitStartedMs() == 0 ? ". Replay it again to update the preview." : ".");
     }
 
     private static JsonNode describeStages(Undo undo) {

@@ -211,9 +211,14 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private ChangeUndo.Builder parsePhase(Request request, Fields fields, UndoAction action)
             throws InterruptedException {
         List<String> skipped = parseList(fields, "skip", text -> MailboxRoutes.resolveAddress(backend, text));
-        // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
-        backend.checkPrecondition(request, () -> MailboxRoutes.checkMailboxes(backend, skipped, false));
         boolean allowsUnavailable = fields.getBoolean(ALLOW_UNAVAILABLE, false);
+        // An alias or a mistyped address would skip nothing, and the intended mailbox would be cut over.
+        if (!skipped.isEmpty()) {
+            backend.checkPrecondition(
+                    request,
+                    () -> MailboxRoutes.checkMailboxes(
+                            backend, skipped, allowsUnavailable || allowsUnavailable(request)));
+        }
         if (allowsUnavailable) {
             backend.checkUpgradeFinished("step with --allow-unavailable");
         }

@@ -78,7 +78,7 @@
  *   oversized_mailboxes: {address: string, error: string}[], notice: object | null,
  *   shortened_mailboxes: {address: string, error: string}[],
  *   verification: Verification | null, rescan: Rescan | null, open_undos?: string[],
- *   allow_unavailable: boolean, unavailable_shards: number[], awaits_rest: boolean,
+ *   allow_unavailable: boolean, unavailable_shards: number[], awaits_rest: boolean, preview_warning: string | null,
  *   stages: {mailboxes: string[], domains: string[], percent: number}[]}} Undo
  */
 

@@ -42,6 +42,11 @@ function renderUnavailableNotice({ unavailable_shards: shards }) {
 }
 
 /** @param {Undo} undo */
+function renderPreviewWarning({ preview_warning: text }) {
+  return Boolean(text) && renderNotice("warning", text);
+}
+
+/** @param {Undo} undo */
 async function commitUndo(undo) {
   const description = [
     isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
@@ -54,6 +59,7 @@ async function commitUndo(undo) {
       strong({}, formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")),
       ". Mail and user actions since the preview are replayed too.",
     ),
+    renderPreviewWarning(undo),
     renderUnavailableNotice(undo),
     renderRepairSummary(undo),
     renderNotice("warning", "A commit cannot be aborted. A later undo can revert it."),
@@ -80,6 +86,7 @@ async function commitStage(undo) {
       "Separated by commas. Empty selects the undo's whole scope. Fill in this field or the next.",
     ),
     renderField("Percent of those", percent, "From 1 to 100. Empty selects all of those."),
+    renderPreviewWarning(undo),
     renderUnavailableNotice(undo),
     renderRepairSummary(undo),
     renderNotice("warning", "A stage cannot be aborted, and the repair cannot be revised afterwards."),
@@ -139,6 +146,7 @@ export function getControlsKey(undo) {
     undo.running,
     undo.stages,
     undo.unavailable_shards,
+    undo.preview_warning,
     isBetweenStages(undo) && undo.changes,
     undo.state === "replayed" && undo.changes,
   ];
@@ -249,6 +257,7 @@ export function getProblemsKey() {
     undo.blocked_shards,
     undo.unavailable_shards,
     undo.allow_unavailable,
+    undo.preview_warning,
     undo.failed_mailboxes,
     undo.oversized_mailboxes,
     undo.shortened_mailboxes,
@@ -313,6 +322,7 @@ function renderUndoProblems(undo, options) {
           ),
       ),
     undo.state !== "aborted" && renderUnavailableNotice(undo),
+    renderPreviewWarning(undo),
     undo.failed_mailboxes.length > 0 && renderFailedMailboxes(undo, options),
     undo.shortened_mailboxes.length > 0 &&
       renderCard("Repaired only from a later point", false, renderMailboxErrors(undo.shortened_mailboxes)),

@@ -229,18 +229,7 @@ final class UndoCommands extends BaseCommand {
             }
             undo = watchUndo(getClient().post(Resource.of("undo", action).with("id", id), answer), true);
         }
-        int exitCode = printCommitOutcome(undo, "committed");
-        int oversizedCount = undo.path("oversized_mailboxes").size();
-        if (exitCode != ExitCode.OK || oversizedCount == 0) {
-            return exitCode;
-        }
-        getErrorOutput()
-                .println(
-                        "mailrewind: the undo is committed, except for the mailboxes that are too large ("
-                                + oversizedCount
-                                + "). Give the storage nodes a larger heap or choose a later rewind point,"
-                                + " then repeat the command with --mailbox ADDRESS for each. Their history is kept until then.");
-        return ExitCode.SOFTWARE;
+        return printCommitOutcome(undo, "committed");
     }
 
     @Command(name = "rewind", description = "Open an undo at a rewind point. Clients see no change.")
@@ -530,10 +519,20 @@ final class UndoCommands extends BaseCommand {
     /** A commit ends with an {@code error} if it has omitted a shard. A later verification replaces that with its own. */
     private int printCommitOutcome(JsonNode undo, String expectedState) {
         int exitCode = printOutcome(undo, expectedState);
-        boolean isComplete =
-                !undo.hasNonNull("error") && undo.path("shortened_mailboxes").isEmpty();
-        if (exitCode != ExitCode.OK || isComplete || undo.hasNonNull("verification")) {
+        if (exitCode != ExitCode.OK || undo.hasNonNull("verification")) {
             return exitCode;
+        }
+        int oversizedCount = undo.path("oversized_mailboxes").size();
+        if (oversizedCount > 0) {
+            getErrorOutput()
+                    .println(
+                            "mailrewind: the undo is " + expectedState
+                                    + ", except for the mailboxes that are too large (" + oversizedCount
+                                    + "). Give the storage nodes a larger heap or choose a later rewind point,"
+                                    + " then repeat the undo with --mailbox ADDRESS for each. Their history is kept until then.");
+        }
+        if (!undo.hasNonNull("error") && undo.path("shortened_mailboxes").isEmpty()) {
+            return oversizedCount > 0 ? ExitCode.SOFTWARE : ExitCode.OK;
         }
         getErrorOutput()
                 .println("mailrewind: undo " + undo.path("id").asText() + " is " + expectedState + ", but "

@@ -86,7 +86,8 @@ final class UndoText {
         return formatSection("Too large, and not repaired", undo.path("oversized_mailboxes"), "address", "error")
                 + formatSection(
                         "Repaired only from a later point", undo.path("shortened_mailboxes"), "address", "error")
-                + (undo.hasNonNull("omission") ? "\nLeft out: " + formatValue(undo.path("omission")) + "\n" : "");
+                + (undo.hasNonNull("omission") ? "\nLeft out: " + formatValue(undo.path("omission")) + "\n" : "")
+                + (undo.hasNonNull("preview_warning") ? "\n" + formatValue(undo.path("preview_warning")) + "\n" : "");
     }
 
     static void showProgress(ProgressBar progress, JsonNode undo) {

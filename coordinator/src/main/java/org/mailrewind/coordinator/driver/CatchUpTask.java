@@ -3,6 +3,8 @@ package org.mailrewind.coordinator.driver;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUp;
@@ -15,6 +17,7 @@ import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.LostOperations;
 import org.mailrewind.coordinator.state.LostUndos;
@@ -43,6 +46,9 @@ final class CatchUpTask implements ShardTask {
 
     /** Null until the shard has reported its last directive. */
     private @Nullable Deque<LostDirectives.Step> steps;
+
+    /** The sequences of the undos that were open when {@link #steps} was listed, by id. */
+    private Map<Long, Long> openSequencesByUndo = Map.of();
 
     private CatchUpStatus lastStatus = CatchUpStatus.getDefaultInstance();
 
@@ -103,7 +109,10 @@ final class CatchUpTask implements ShardTask {
         if (!status.getAwaitsUndos()) {
             return Next.NOTHING;
         }
-        steps = new ArrayDeque<>(LostDirectives.listSteps(environment.state().get(), lastStatus));
+        CoordinatorState state = environment.state().get();
+        steps = new ArrayDeque<>(LostDirectives.listSteps(state, lastStatus));
+        openSequencesByUndo =
+                States.listOpenUndos(state).stream().collect(Collectors.toMap(Undo::getId, Undo::getSequence));
         return Next.CONTINUE;
     }
 
@@ -111,7 +120,14 @@ final class CatchUpTask implements ShardTask {
         LostDirectives.Step step = remaining.getFirst();
         boolean isAwaited =
                 step.isAwaited() && progress.getSequence() <= step.directive().getSequence();
-        if (isAwaited && !progress.getDone() && !progress.getBlocked()) {
+        // With `awaited_undo`, the shard has not accepted the directive, and the undo's own task may not send it again.
+        if (progress.getAwaitedUndo() != 0 || (isAwaited && !progress.getDone() && !progress.getBlocked())) {
+            if (hasNewDirective(
+                    progress.getAwaitedUndo() != 0
+                            ? progress.getAwaitedUndo()
+                            : step.directive().getUndo())) {
+                steps = null;
+            }
             return Next.POLL;
         }
         remaining.removeFirst();
@@ -119,6 +135,15 @@ final class CatchUpTask implements ShardTask {
             skipFailedMailboxes(remaining, step.directive(), progress);
         }
         return Next.CONTINUE;
+    }
+
+    /** Until the catch-up ends, the shard gets an operator's resume or skip of {@code undoId} only through a new list of steps. */
+    private boolean hasNewDirective(long undoId) {
+        Long listedSequence = openSequencesByUndo.get(undoId);
+        return listedSequence != null
+                && States.findUndo(environment.state().get(), undoId)
+                        .filter(undo -> undo.getSequence() != listedSequence)
+                        .isPresent();
     }
 
     /** An unfinished commit would make the shard refuse every later undo, and no command can address this one. */

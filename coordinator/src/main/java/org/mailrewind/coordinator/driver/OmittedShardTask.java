@@ -50,7 +50,7 @@ final class OmittedShardTask implements ShardTask {
 
     @Override
     public Next onResponse(int shard, ControlResponse response) {
-        return Next.NOTHING;
+        return response.getUndoProgress().getAwaitedUndo() != 0 ? Next.POLL : Next.NOTHING;
     }
 
     /** The undo's next step gets the same refusal, and reports it. */

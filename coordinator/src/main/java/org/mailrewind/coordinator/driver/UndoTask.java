@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.UndoTotalsBuilder;
 import org.mailrewind.client.proto.ControlRequest;
@@ -23,6 +24,7 @@ import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.LostDirectives;
+import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.ClientNetwork;
 import org.mailrewind.model.FeatureLevel;
@@ -53,6 +55,11 @@ final class UndoTask implements ShardTask {
     /** The shards whose last request may have overtaken an adopted snapshot or filter version. */
     private final BitSet shardsAwaitingPoints = new BitSet();
 
+    /** The undo's snapshots that some shard lacks, and the number of them that each shard has confirmed. */
+    private final List<SnapshotTask> pendingSnapshots;
+
+    private final int[] recordedSnapshotCounts;
+
     /** The shards that can never repeat a lost commit, and those that no longer have its totals. */
     private final BitSet expiredShards = new BitSet();
 
@@ -76,6 +83,16 @@ final class UndoTask implements ShardTask {
         Arrays.fill(progressByShard, UndoProgress.getDefaultInstance());
         maxWorkCountByShard = new long[shardCount];
         Arrays.fill(maxWorkCountByShard, -1);
+        pendingSnapshots = Stream.of(
+                        undo.getRewindPoint(),
+                        undo.getRepair().getSince(),
+                        undo.getRepair().getUntil())
+                .filter(point -> point.hasSnapshot() && directive.getStep() != UndoStep.UNDO_STEP_ABORT)
+                .flatMap(point -> States.findSnapshot(environment.state().get(), point.getSnapshot()).stream())
+                .filter(snapshot -> snapshot.getCompletedMs() == 0)
+                .map(snapshot -> new SnapshotTask(snapshot, environment))
+                .toList();
+        recordedSnapshotCounts = new int[shardCount];
         undo.getOmittedShardsList().forEach(this::onUnavailable);
     }
 
@@ -114,6 +131,9 @@ final class UndoTask implements ShardTask {
 
     @Override
     public ControlRequest.Builder createRequest(int shard) {
+        if (mayLackSnapshot(shard)) {
+            return pendingSnapshots.get(recordedSnapshotCounts[shard]).createRequest(shard);
+        }
         CoordinatorState state = environment.state().get();
         shardsAwaitingPoints.set(shard, replayingShards.get(shard) && hasPendingPoints(state));
         UndoDirective next = replayingShards.get(shard) ? LostDirectives.createReplay(state, undo) : directive;
@@ -122,10 +142,19 @@ final class UndoTask implements ShardTask {
                         UndoDirectives.restrictToShard(next, shard, state).setWaitMs(directive.getWaitMs()));
     }
 
+    /** A directive that overtakes its snapshot would be refused. */
+    private boolean mayLackSnapshot(int shard) {
+        return recordedSnapshotCounts[shard] < pendingSnapshots.size();
+    }
+
     @Override
     public Next onResponse(int shard, ControlResponse response) {
         UndoProgress progress = response.getUndoProgress();
         markAvailable(shard);
+        if (mayLackSnapshot(shard)) {
+            recordedSnapshotCounts[shard]++;
+            return Next.CONTINUE;
+        }
         if (replayingShards.get(shard)) {
             replayingShards.set(shard, !progress.getDone() && !progress.getBlocked());
             return Next.POLL;
@@ -163,6 +192,9 @@ final class UndoTask implements ShardTask {
     @Override
     public Next onRefusal(int shard, RefusedException refused) {
         markAvailable(shard);
+        if (mayLackSnapshot(shard)) {
+            return pendingSnapshots.get(recordedSnapshotCounts[shard]).onRefusal(shard, refused);
+        }
         if (directive.getStep() == UndoStep.UNDO_STEP_COMMIT && !refusingShards.get(shard)) {
             refusingShards.set(shard);
             replayingShards.set(shard);

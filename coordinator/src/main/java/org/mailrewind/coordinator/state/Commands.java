@@ -166,7 +166,7 @@ public final class Commands {
     public static void checkRange(CoordinatorState state, OpenUndo undo, long timeMs, long clockSkewMs) {
         CoordinatorState present =
                 state.toBuilder().setTimeMs(Math.max(timeMs, state.getTimeMs())).build();
-        new RepairValidator(present, undo.getRewindPoint(), clockSkewMs).validate(undo.getRepair());
+        new RepairValidator(present, undo.getRewindPoint(), clockSkewMs, false).validate(undo.getRepair());
     }
 
     /** Describes the audit entries of {@code command} for the node's log, which also gets a refused command. */
@@ -268,6 +268,12 @@ public final class Commands {
             case KIND_NOT_SET ->
                 throw Refusals.createInvalidArgument(
                         "the coordinator does not know this command; upgrade every storage node");
+        }
+        if (command.hasChangeUndo()
+                || command.hasStepEnded()
+                || command.hasAdoptFromShard()
+                || command.hasRaiseFeatureLevel()) {
+            UndoConflicts.recordOverlappingCommits(state);
         }
         return id;
     }

@@ -44,7 +44,8 @@ public final class LostDirectives {
                                 .getOrDefault(undo.getId(), UndoDirective.getDefaultInstance())
                                 .getStep()
                         != UndoStep.UNDO_STEP_COMMIT)
-                .thenComparing(undo -> UndoTransitions.isOpen(undo.getState()));
+                .thenComparing(undo ->
+                        UndoTransitions.isOpen(undo.getState()) && !UndoConflicts.isDegradedCommit(state, undo));
         int shardCount = state.getTopology().getShardsCount();
         state.getUndosList().stream()
                 .filter(undo ->
@@ -125,9 +126,12 @@ public final class LostDirectives {
             steps.add(new Step(createReplay(state, undo), undo.getSequence() - 1 > shardSequence));
         }
         // The coordinator takes these states as finished on every shard.
-        boolean isAwaited = isCommitted || UndoTransitions.awaitsCommit(undo.getState());
+        boolean isFinished = isCommitted || UndoTransitions.awaitsCommit(undo.getState());
         UndoDirective.Builder present = UndoDirectives.create(undo, state).toBuilder();
-        steps.add(new Step(present.setPaused(present.getPaused() && !isAwaited).build(), isAwaited));
+        // A replay can wait for the scanner indefinitely, and its commit checks that the rescan is complete.
+        steps.add(new Step(
+                present.setPaused(present.getPaused() && !isFinished).build(),
+                isFinished && undo.getState() != UndoState.UNDO_STATE_REPLAYED));
     }
 
     /**

@@ -51,14 +51,21 @@ public final class RepairFilters {
             return Optional.of(repair.getFilterSource());
         }
         if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
-            List<Undo> undosAfterCommit = new ArrayList<>(state.getUndosList());
+            List<Undo> undosBeforeCommit = state.getUndosList().stream()
+                    .map(other -> UndoConflicts.isDegradedCommit(state, other)
+                            ? other.toBuilder()
+                                    .setState(UndoState.UNDO_STATE_COMMITTED)
+                                    .build()
+                            : other)
+                    .toList();
+            List<Undo> undosAfterCommit = new ArrayList<>(undosBeforeCommit);
             undosAfterCommit.add(Undo.newBuilder()
                     .setId(undo.getId())
                     .setState(UndoState.UNDO_STATE_COMMITTED)
                     .setRepair(repair)
                     .build());
             FilterScript inForce = findFilterInForce(state, new CommittedUndos(undosAfterCommit));
-            return inForce.equals(findFilterInForce(state, new CommittedUndos(state.getUndosList())))
+            return inForce.equals(findFilterInForce(state, new CommittedUndos(undosBeforeCommit)))
                     ? Optional.empty()
                     : Optional.of(inForce.getSource());
         }

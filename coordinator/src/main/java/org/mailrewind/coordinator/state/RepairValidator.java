@@ -10,6 +10,7 @@ import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.Snapshot;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
 import org.mailrewind.coordinator.state.EventOrder.Event;
 import org.mailrewind.model.Address;
@@ -25,12 +26,33 @@ final class RepairValidator {
     private final Point rewindPoint;
     private final long clockSkewMs;
     private final EventOrder order;
+    private final boolean allowsPendingPoints;
 
-    RepairValidator(CoordinatorStateOrBuilder state, Point rewindPoint, long clockSkewMs) {
+    /** @param allowsPendingPoints whether a snapshot or a filter version counts from its acceptance, although a stopped shard may lack it */
+    RepairValidator(CoordinatorStateOrBuilder state, Point rewindPoint, long clockSkewMs, boolean allowsPendingPoints) {
+        this.allowsPendingPoints = allowsPendingPoints;
         this.state = state;
         this.rewindPoint = rewindPoint;
         this.clockSkewMs = clockSkewMs;
         order = new EventOrder(state, state.getTimeMs());
+    }
+
+    static RepairValidator createForUndo(CoordinatorStateOrBuilder state, UndoOrBuilder undo) {
+        boolean needsEveryShard = !undo.getAllowsUnavailable()
+                && (undo.getScope().getAddressesCount() == 0 || undo.getScope().getDomainsCount() > 0);
+        return new RepairValidator(
+                state,
+                undo.getRewindPoint(),
+                undo.getClockSkewMs(),
+                !needsEveryShard && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5));
+    }
+
+    /** Returns whether {@link #validate} leaves it to the shards to check that {@code operation} follows the rewind point. */
+    boolean needsShardCheck(Operation operation) {
+        return allowsPendingPoints
+                && !rewindPoint.hasTimeMs()
+                && isKnown(rewindPoint)
+                && locateStart(operation).isBefore(locate("--to", rewindPoint).last());
     }
 
     void validate(Repair repair) {
@@ -106,16 +128,23 @@ final class RepairValidator {
         if (operation.getCompletedMs() == 0 && !canStop) {
             throw Refusals.createConflict(name + " is still running; wait until `operation list` shows it as finished");
         }
-        long startMs = operation.getOrigin().getTimeMs();
-        Event start = order.locateEvent(operation.getOrigin(), startMs, startMs - operation.getRewindTimeMs());
-        // The shards check an adopted operation, because the point's recorded completion can be that of a repeat.
-        if (start.isBefore(LostOperations.isAdopted(operation) ? rewind.first() : rewind.last())) {
+        // The point's recorded completion can be that of a repeat or of a stopped shard. An unfinished operation can
+        // still overtake the point.
+        boolean isCheckedByShards =
+                LostOperations.isAdopted(operation) || (allowsPendingPoints && operation.getCompletedMs() != 0);
+        Event start = locateStart(operation);
+        if (start.isBefore(isCheckedByShards ? rewind.first() : rewind.last())) {
             throw createTooEarly(
-                    name,
+                    start.isBefore(rewind.first()) ? name : "on some shard, " + name + " possibly",
                     Point.newBuilder()
                             .setTimeMs(order.getRewindTimeMs(operation))
                             .build());
         }
+    }
+
+    private Event locateStart(Operation operation) {
+        long startMs = operation.getOrigin().getTimeMs();
+        return order.locateEvent(operation.getOrigin(), startMs, startMs - operation.getRewindTimeMs());
     }
 
     private void checkRevertedUndo(long id, Interval rewind) {
@@ -123,7 +152,7 @@ final class RepairValidator {
         Undo undo = States.findUndo(state, id)
                 .orElseThrow(
                         () -> Refusals.createInvalidArgument("there is no " + name + "; `undo list` shows the undos"));
-        if (undo.getState() != UndoState.UNDO_STATE_COMMITTED) {
+        if (undo.getState() != UndoState.UNDO_STATE_COMMITTED && !UndoConflicts.isDegradedCommit(state, undo)) {
             throw Refusals.createInvalidArgument(
                     name + " is " + Names.formatState(undo.getState()) + ", and only a committed undo can be reverted"
                             + (undo.getState() == UndoState.UNDO_STATE_STAGED
@@ -137,7 +166,9 @@ final class RepairValidator {
         Event commit = undo.getOrigin().getActor().equals("recovery")
                 ? Event.atTime(undo.getCommitStartedMs())
                 : order.locateEvent(undo.getOrigin(), undo.getCommitStartedMs(), undo.getClockSkewMs());
-        if (!atActivation && !followsRewindFilter(undo, commit, rewind) && commit.isBefore(rewind.last())) {
+        if (!atActivation
+                && !followsRewindFilter(undo, commit, rewind)
+                && commit.isBefore(allowsPendingPoints ? rewind.first() : rewind.last())) {
             throw createTooEarly("the commit of " + name, undo.getRewindPoint());
         }
     }
@@ -181,7 +212,7 @@ final class RepairValidator {
                 Snapshot snapshot = States.findSnapshot(state, point.getSnapshot())
                         .orElseThrow(() ->
                                 Refusals.createInvalidArgument(subject + " names no snapshot; see `snapshot list`"));
-                if (snapshot.getCompletedMs() == 0) {
+                if (snapshot.getCompletedMs() == 0 && !allowsPendingPoints) {
                     throw Refusals.createConflict(
                             subject + " is not recorded on every shard yet; see `cluster status`");
                 }

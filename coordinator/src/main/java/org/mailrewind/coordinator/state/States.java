@@ -92,7 +92,8 @@ public final class States {
     private static boolean awaitsRevertedCommit(CoordinatorStateOrBuilder state, Undo undo) {
         return undo.getRepair().getRevertedUndosList().stream()
                 .flatMap(id -> findUndo(state, id).stream())
-                .anyMatch(reverted -> reverted.getState() == UndoState.UNDO_STATE_COMMITTING);
+                .anyMatch(reverted -> reverted.getState() == UndoState.UNDO_STATE_COMMITTING
+                        && !UndoConflicts.isDegradedCommit(state, reverted));
     }
 
     /** Returns whether the abort of {@code undo} waits for an adopted commit, whose end gives it a new sequence. */

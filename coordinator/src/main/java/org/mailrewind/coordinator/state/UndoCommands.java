@@ -51,7 +51,7 @@ final class UndoCommands {
         Undo previous = States.findLatestUndo(state).orElse(Undo.getDefaultInstance());
         UndoConflicts.checkCanOpen(state);
         boolean isConcurrent = States.allowsConcurrentUndos(state);
-        new RepairValidator(state, request.getRewindPoint(), clockSkewMs).validate(request.getRepair());
+
         if (!isConcurrent) {
             // The new undo's directives replace an unfinished abort or verification on every shard.
             for (Undo pending :
@@ -68,6 +68,7 @@ final class UndoCommands {
                 .setRewindPoint(request.getRewindPoint())
                 .setScope(request.getScope())
                 .setClockSkewMs(clockSkewMs);
+        RepairValidator.createForUndo(state, undo).validate(request.getRepair());
         setRepair(undo, request.getRepair(), previous.getRepairRevision());
         if (request.hasNotice()) {
             undo.setNotice(request.getNotice());
@@ -310,7 +311,11 @@ final class UndoCommands {
         } else if (canSkipFailedMailboxes(undo, result.getSummary())) {
             List<MailboxError> errors = result.getSummary().getErrorsList();
             addSkippedAddresses(undo.addAllOversizedMailboxes(errors), listAddresses(errors));
-            applyAction(undo, UndoAction.UNDO_ACTION_REPLAY);
+            if (undo.getState() == UndoState.UNDO_STATE_COMMITTING) {
+                renewDirective(undo);
+            } else {
+                applyAction(undo, UndoAction.UNDO_ACTION_REPLAY);
+            }
         } else if (result.getSummary().getBlockedShardsCount() > 0) {
             failStep(undo, describeFailures(undo, result.getSummary()), undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL);
         } else if (result.getUnmatchedClientsCount() > 0) {
@@ -356,11 +361,17 @@ final class UndoCommands {
         }
     }
 
-    /** An undo that would otherwise abort repairs the other mailboxes if some are too large for its replay. */
+    /**
+     * A replay that would otherwise abort continues without the mailboxes that are too large. So does a commit from feature level 5,
+     * because the shard then holds their history.
+     */
     private boolean canSkipFailedMailboxes(Undo.Builder undo, StepSummary summary) {
-        return States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
+        boolean isAutomaticReplay = undo.getState() == UndoState.UNDO_STATE_REPLAYING
                 && undo.getGoal() != UndoGoal.UNDO_GOAL_MANUAL
-                && undo.getState() == UndoState.UNDO_STATE_REPLAYING
+                && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3);
+        boolean isCommit = undo.getState() == UndoState.UNDO_STATE_COMMITTING
+                && States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5);
+        return (isAutomaticReplay || isCommit)
                 && summary.getErrorsCount() > 0
                 && undo.getSkippedAddressesCount() + summary.getErrorsCount() <= MAX_SKIPPED_ADDRESS_COUNT
                 && summary.getErrorsList().stream()
@@ -392,7 +403,7 @@ final class UndoCommands {
         undo.setState(after);
         switch (action) {
             case UNDO_ACTION_REPAIR -> {
-                new RepairValidator(state, undo.getRewindPoint(), undo.getClockSkewMs()).validate(repair);
+                RepairValidator.createForUndo(state, undo).validate(repair);
                 if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)
                         && !undo.getRepair().equals(Repair.getDefaultInstance())
                         && !undo.getRepair().equals(repair)) {
@@ -402,10 +413,10 @@ final class UndoCommands {
                 includeOversizedMailboxes(undo);
                 undo.setRepairRevised(States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3));
                 // Nobody has seen the revised repair's report, so the undo no longer continues by itself.
-                startStep(undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).clearSummary());
+                startStep(undo.setGoal(UndoGoal.UNDO_GOAL_MANUAL).clearSummary().clearOverlappingCommits());
             }
             case UNDO_ACTION_REPLAY -> {
-                startStep(undo.setPaused(false).clearSummary());
+                startStep(undo.setPaused(false).clearSummary().clearOverlappingCommits());
                 if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_3)) {
                     undo.setReplaySequence(undo.getSequence());
                 }
@@ -486,6 +497,9 @@ final class UndoCommands {
             undo.setCommitStartedMs(origin.getTimeMs()).setCommitRecoveryEpoch(States.getRecoveryEpoch(state));
             if (extent.getKeepsOpen()) {
                 undo.setPreview(undo.getSummary());
+            }
+            if (States.hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)) {
+                undo.addAllUnpreviewedShards(undo.getSummary().getUnavailableShardsList());
             }
         }
         startStep(undo.setPaused(false));

@@ -10,6 +10,7 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Operation;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoOrBuilder;
 import org.mailrewind.coordinator.proto.UndoState;
@@ -74,16 +75,15 @@ public final class UndoDirectives {
                     .map(Filter::getScript)
                     .ifPresent(directive::setStageFilter);
         }
-        if (undo.getCommitStartedMs() == 0 && !undo.getRewindPoint().hasTimeMs()) {
-            repair.getCancelledOperationsList().stream()
-                    .filter(id -> States.findOperation(state, id)
-                            .filter(LostOperations::isAdopted)
-                            .isPresent())
-                    .forEach(directive::addAdoptedOperations);
+        if (repair.getCancelledOperationsCount() > 0 && !undo.getRewindPoint().hasTimeMs()) {
+            directive.addAllAdoptedOperations(listUnorderedOperationIds(undo, state));
         }
         if (getStep(undo) == UndoStep.UNDO_STEP_REPLAY
                 || (getStep(undo) == UndoStep.UNDO_STEP_COMMIT && undo.getAllowsUnavailable())) {
             directive.setReplaySequence(undo.getReplaySequence());
+        }
+        if (getStep(undo) != UndoStep.UNDO_STEP_ABORT) {
+            directive.addAllPrecedingUndos(UndoConflicts.listPrecedingIds(state, undo));
         }
         if (States.allowsConcurrentUndos(state)) {
             directive.setMinVerificationSequence(state.getUndosList().stream()
@@ -108,6 +108,20 @@ public final class UndoDirectives {
                 .build();
     }
 
+    /** With {@code allows_unavailable}, a shard can get its first directive after the commit has begun. */
+    private static List<Long> listUnorderedOperationIds(Undo undo, CoordinatorState state) {
+        RepairValidator validator = RepairValidator.createForUndo(state, undo);
+        boolean hasBegunCommit = undo.getCommitStartedMs() != 0;
+        return undo.getRepair().getCancelledOperationsList().stream()
+                .flatMap(id -> States.findOperation(state, id).stream())
+                .filter(operation -> LostOperations.isAdopted(operation)
+                        ? !hasBegunCommit
+                        : (!hasBegunCommit || (undo.getAllowsUnavailable() && undo.getFinishedMs() == 0))
+                                && validator.needsShardCheck(operation))
+                .map(Operation::getId)
+                .toList();
+    }
+
     /** Returns the shards that get the undo's directives, in ascending order. A domain can have mailboxes on any shard. */
     public static int[] listShards(UndoOrBuilder undo, int shardCount) {
         if (!undo.getIsConcurrent()
@@ -126,7 +140,7 @@ public final class UndoDirectives {
         return Arrays.binarySearch(listShards(undo, shardCount), shard) >= 0;
     }
 
-    /** Returns {@code directive} without the reverts of undos that {@code shard} has never received. */
+    /** Returns {@code directive} without the undos that {@code shard} has never received, and without the preceding ones that have ended. */
     public static UndoDirective.Builder restrictToShard(UndoDirective directive, int shard, CoordinatorState state) {
         int shardCount = state.getTopology().getShardsCount();
         List<Long> revertedIds = directive.getRepair().getRevertedUndosList().stream()
@@ -134,7 +148,15 @@ public final class UndoDirectives {
                         .map(undo -> includesShard(undo, shard, shardCount))
                         .orElse(true))
                 .toList();
+        List<Long> precedingIds = directive.getPrecedingUndosList().stream()
+                .filter(id -> States.findUndo(state, id)
+                        .filter(undo ->
+                                UndoTransitions.isOpen(undo.getState()) && includesShard(undo, shard, shardCount))
+                        .isPresent())
+                .toList();
         return directive.toBuilder()
+                .clearPrecedingUndos()
+                .addAllPrecedingUndos(precedingIds)
                 .setRepair(
                         directive.getRepair().toBuilder().clearRevertedUndos().addAllRevertedUndos(revertedIds));
     }

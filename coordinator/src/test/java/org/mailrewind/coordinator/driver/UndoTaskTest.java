@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.coordinator.driver.ShardTask.Next;
 import org.mailrewind.coordinator.placement.InitialTopology;
@@ -84,6 +85,17 @@ class UndoTaskTest {
         state.addSnapshotsBuilder().setName("lost");
         refuseRequest(FailureCode.FAILURE_CODE_NOT_PERMITTED);
         assertThat(refuseRequest(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE)).isEqualTo(Next.POLL);
+    }
+
+    @Test
+    void shardRecordsAPendingSnapshotBeforeItsDirective() {
+        state.addSnapshotsBuilder().setName("pending");
+        UndoTask rewind =
+                createTask(Undo.newBuilder().setRewindPoint(Point.newBuilder().setSnapshot("pending")));
+
+        assertThat(rewind.createRequest(0).getCreateSnapshot()).isEqualTo("pending");
+        assertThat(rewind.onResponse(0, ControlResponse.getDefaultInstance())).isEqualTo(Next.CONTINUE);
+        assertThat(rewind.createRequest(0).hasDirectUndo()).isTrue();
     }
 
     @Test

@@ -8,13 +8,18 @@ import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_COMMIT;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
+import org.mailrewind.coordinator.proto.OperationResult;
 import org.mailrewind.coordinator.proto.StepResult;
+import org.mailrewind.coordinator.proto.StepSummary;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
@@ -54,6 +59,110 @@ class ConcurrentUndoCommandsTest extends CommandsFixture {
         failure.getSummaryBuilder().addBlockedShards(0);
         submit(Command.newBuilder().setStepEnded(failure));
         assertThat(createDirective().getMinVerificationSequence()).isGreaterThan(sequence);
+    }
+
+    @Test
+    void commitOutdatesOverlappingPreviewsUntilTheirNextReplay() {
+        openUndo(FILTER_REPAIR, "a@example.com");
+        openUndo(FILTER_REPAIR, "b@example.com");
+        openUndo(CANCELLATION, "a@example.com");
+        submit(createChange(UNDO_ACTION_COMMIT, 3));
+        submit(createChange(UndoAction.UNDO_ACTION_REPLAY, 1));
+        endAllSteps();
+
+        assertThat(state.getUndosList())
+                .extracting(Undo::getOverlappingCommitsList)
+                .containsExactly(List.of(3L), List.of(), List.of());
+
+        submit(createChange(UndoAction.UNDO_ACTION_REPLAY, 1));
+        assertThat(state.getUndos(0).getOverlappingCommitsList()).isEmpty();
+    }
+
+    @Test
+    void committedUndoNamesTheShardsThatItsPreviewOmitted() {
+        submit(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        endStep();
+        endStep(StepSummary.newBuilder().addUnavailableShards(3).build());
+        endStep();
+
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getUnpreviewedShardsList()).containsExactly(3);
+    }
+
+    @Test
+    void commitSkipsAMailboxThatHasOutgrownItsLimit() {
+        openUndo(FILTER_REPAIR, "");
+        submit(createChange(UNDO_ACTION_COMMIT));
+
+        endStep(BLOCKED.toBuilder()
+                .setErrors(0, BLOCKED.getErrors(0).toBuilder().setOversized(true))
+                .build());
+
+        assertThat(createDirective().getSkippedAddressesList()).containsExactly("a@example.com");
+        endStep();
+        assertThat(getStateName()).isEqualTo("committed");
+        assertThat(getUndo().getOversizedMailboxesList()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterUndoFollowsADegradedCommitOnEachShard(boolean isRevert) {
+        submit(Command.newBuilder().setSetFilter("discard;"));
+        startDegradedCommit();
+
+        runUndo(createOpening(
+                UNDO_GOAL_COMMIT,
+                START,
+                isRevert
+                        ? Repair.newBuilder().addRevertedUndos(1).build()
+                        : Repair.newBuilder().setFilterSource("stop;").build()));
+
+        assertThat(States.getActiveFilter(state).getSource()).isEqualTo(isRevert ? "discard;" : "stop;");
+        assertThat(LostDirectives.listSteps(state, CatchUpStatus.getDefaultInstance()))
+                .extracting(step -> step.directive().getUndo())
+                .containsExactly(1L, 1L, 2L, 2L);
+        UndoDirective directive = createDirective();
+        assertThat(UndoDirectives.restrictToShard(directive, 0, state).getPrecedingUndosList())
+                .containsExactly(1L);
+        submit(Command.newBuilder()
+                .setStepEnded(
+                        StepResult.newBuilder().setSequence(state.getUndos(0).getSequence())));
+        assertThat(UndoDirectives.restrictToShard(directive, 0, state).getPrecedingUndosList())
+                .isEmpty();
+    }
+
+    private void startDegradedCommit() {
+        Command.Builder opening = createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR);
+        opening.getOpenUndoBuilder().setAllowsUnavailable(true);
+        submit(opening);
+        endStep();
+        endStep();
+    }
+
+    @Test
+    void undoOfAMailboxAcceptsAPointThatAStoppedShardLacks() {
+        submit(Command.newBuilder().setCreateSnapshot("pending"));
+        long operationId =
+                submit(Command.newBuilder().setPurge(PurgeRequest.newBuilder().setFolder("INBOX")));
+        Command.Builder opening = createOpening(
+                Repair.newBuilder().addCancelledOperations(operationId).build(), "a@example.com");
+        opening.getOpenUndoBuilder().getRewindPointBuilder().setSnapshot("pending");
+        assertThat(getRefusal(opening)).contains("op1 possibly precedes");
+
+        submit(Command.newBuilder()
+                .setOperationFinished(OperationResult.newBuilder().setId(operationId)));
+        submit(opening);
+
+        assertThat(createDirective().getAdoptedOperationsList()).containsExactly(operationId);
+    }
+
+    @Test
+    void catchUpDoesNotAwaitTheReplayOfAnOpenUndo() {
+        openUndo(FILTER_REPAIR, "");
+
+        assertThat(LostDirectives.listSteps(state, CatchUpStatus.getDefaultInstance()))
+                .extracting(LostDirectives.Step::isAwaited)
+                .containsExactly(false);
     }
 
     @Test

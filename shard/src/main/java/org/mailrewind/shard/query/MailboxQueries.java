@@ -18,12 +18,14 @@ import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
+import org.mailrewind.model.OverloadedException;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.machine.Responses;
 import org.mailrewind.shard.machine.ScriptCommands;
 import org.mailrewind.shard.machine.Selector;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
+import org.mailrewind.store.HistoryGap.CatchUpStage;
 import org.mailrewind.store.ScriptTable;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredAccount;
@@ -87,7 +89,15 @@ public final class MailboxQueries {
         if (account.isAlias()) {
             return Account.newBuilder().setAddress(account.aliasOf()).build();
         }
-        StoredMailbox mailbox = Refusals.requireMailbox(shard.findMailbox(id), request);
+        StoredMailbox stored = shard.findMailbox(id);
+        if (request.hasCheckRecipient()
+                && stored != null
+                && stored.isDeleted()
+                && shard.getCatchUpStage() != CatchUpStage.COMPLETE) {
+            throw new OverloadedException(
+                    "a recovery may have lost an undo that cancels the deletion of " + request.getAddress());
+        }
+        StoredMailbox mailbox = Refusals.requireMailbox(stored, request);
         Account.Builder result = describe(account, mailbox);
         if (request.hasCheckRecipient()) {
             // A sender that declares no size is refused once the mailbox is full.

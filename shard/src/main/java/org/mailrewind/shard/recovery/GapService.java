@@ -45,6 +45,7 @@ import org.mailrewind.shard.undo.state.StageRanges;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryGap;
 import org.mailrewind.store.HistoryGap.CatchUpStage;
+import org.mailrewind.store.MailboxHorizons;
 import org.mailrewind.store.OperatorChanges;
 import org.mailrewind.store.ShardReader;
 import org.mailrewind.store.StoredOperation;
@@ -411,8 +412,9 @@ public final class GapService {
 
     /** A reported time follows every verb that precedes the snapshot here. */
     private static void addOmittedSnapshots(ShardReader state, CatchUp request, CatchUpStatus.Builder status) {
+        long horizonPosition = MailboxHorizons.findOldest(state).position();
         state.listSnapshotPositions().entrySet().stream()
-                .filter(snapshot -> snapshot.getValue() >= state.getHorizonPosition())
+                .filter(snapshot -> snapshot.getValue() >= horizonPosition)
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .map(snapshot -> Map.entry(
                         snapshot.getKey(),

@@ -15,6 +15,7 @@ import org.mailrewind.client.proto.CommitStage;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.Repair;
+import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
@@ -102,6 +103,29 @@ class ConcurrentUndoTest extends UndoFixture {
         runStep(1, UNDO_STEP_COMMIT);
         runStep(2, UNDO_STEP_COMMIT);
         assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+    }
+
+    @Test
+    void replayWaitsForAPrecedingCommitThatTheShardLacks() {
+        createIncidents();
+        UndoDirective.Builder revert = directive
+                .clone()
+                .setUndo(2)
+                .setSequence(100)
+                .setStep(UNDO_STEP_REPLAY)
+                .setRepair(Repair.newBuilder().addRevertedUndos(1))
+                .addPrecedingUndos(1);
+
+        assertThat(call(ControlRequest.newBuilder().setDirectUndo(revert))
+                        .getUndoProgress()
+                        .getAwaitedUndo())
+                .isOne();
+
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(1, UNDO_STEP_COMMIT);
+        directive.addPrecedingUndos(1);
+        runUndo(revert.getRepairBuilder());
+        assertThat(listMessages()).isEmpty();
     }
 
     @Test

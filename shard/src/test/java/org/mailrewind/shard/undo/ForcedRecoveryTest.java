@@ -13,9 +13,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeleteMailboxRequest;
 import org.mailrewind.client.proto.FilterScript;
+import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
@@ -455,6 +457,22 @@ class ForcedRecoveryTest extends UndoFixture {
                         .setReceivedBeforeMs(Long.MAX_VALUE)));
 
         assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void deletedRecipientIsDeferredUntilTheCatchUpEnds() {
+        call(ControlRequest.newBuilder()
+                .setDeleteMailbox(
+                        DeleteMailboxRequest.newBuilder().setOperationId(1).setAddress(ADDRESS)));
+        MailboxRequest.Builder check =
+                MailboxRequest.newBuilder().setAddress(ADDRESS).setCheckRecipient(CheckRecipient.getDefaultInstance());
+        shard.forceRecovery();
+        requestCatchUp(false);
+
+        assertThatThrownBy(() -> call(check)).hasMessageContaining("may have lost an undo");
+
+        requestCatchUp(true);
+        assertThatThrownBy(() -> call(check)).hasMessageContaining("there is no mailbox");
     }
 
     @Test

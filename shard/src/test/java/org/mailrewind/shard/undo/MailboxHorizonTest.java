@@ -11,12 +11,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.DeliveryKey;
 import org.mailrewind.client.proto.FindDeliveries;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.MailboxError;
 import org.mailrewind.client.proto.Point;
+import org.mailrewind.client.proto.PurgeRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.UndoStep;
@@ -89,6 +92,24 @@ class MailboxHorizonTest extends UndoFixture {
         runUndo(createFilterRepair("keep;"));
 
         assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void catchUpReportsTheSnapshotsAndOperationsOfAHeldMailbox() throws InterruptedException {
+        Point snapshot = createSnapshot();
+        call(ControlRequest.newBuilder()
+                .setPurge(PurgeRequest.newBuilder()
+                        .setOperationId(1)
+                        .setFolder("INBOX")
+                        .setReceivedBeforeMs(Long.MAX_VALUE)));
+        commitWithSkip();
+        expireUntil(markTime());
+
+        CatchUpStatus status = call(ControlRequest.newBuilder().setCatchUp(CatchUp.getDefaultInstance()))
+                .getCatchUp();
+
+        assertThat(status.getSnapshotTimesMsMap()).containsKey(snapshot.getSnapshot());
+        assertThat(status.getOperationsList()).hasSize(1);
     }
 
     @Test

@@ -134,7 +134,7 @@ final class CutoverNoticeRows {
     /**
      * Adds the sizes of each section's pages, and the commas between them, to {@code frameSizeBytes}.
      *
-     * @throws IllegalStateException if no email can hold the result, because a cutover must not make unlisted changes
+     * @throws PartBuilder.OversizedChangeException if no email can hold the result, because a cutover must not make unlisted changes
      */
     static long computeJsonSizeBytes(long frameSizeBytes, List<IntArrayList> sections) {
         long jsonSizeBytes = frameSizeBytes;
@@ -144,7 +144,7 @@ final class CutoverNoticeRows {
             jsonSizeBytes += pageSizes.intStream().asLongStream().sum() + Math.max(0, pageCount - 1);
         }
         if (jsonSizeBytes > MAX_JSON_SIZE_BYTES) {
-            throw new IllegalStateException("the notice's changes.json would have " + jsonSizeBytes
+            throw new PartBuilder.OversizedChangeException("the notice's changes.json would have " + jsonSizeBytes
                     + " bytes, and the limit is " + MAX_JSON_SIZE_BYTES
                     + "; skip the mailbox, and repair it in several undos with --until");
         }

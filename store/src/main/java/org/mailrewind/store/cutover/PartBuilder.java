@@ -50,17 +50,18 @@ public final class PartBuilder {
     /** Fails a replay with a change record that is too large for a page, while its undo can still be aborted. */
     public static void checkChangeSize(int sizeBytes) {
         if (sizeBytes > MAX_PAGE_BYTES) {
-            throw new OversizedChangeException(sizeBytes);
+            throw new OversizedChangeException(
+                    "the repair would give a message " + sizeBytes + " bytes of keywords; the limit is "
+                            + MAX_PAGE_BYTES + ", so choose a later rewind point or skip the mailbox");
         }
     }
 
-    /** One change record exceeds {@link #MAX_PAGE_BYTES}. */
+    /** One change record exceeds {@link #MAX_PAGE_BYTES}, or the notice of all exceeds the size of an email. */
     public static final class OversizedChangeException extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
-        OversizedChangeException(int sizeBytes) {
-            super("the repair would give a message " + sizeBytes + " bytes of keywords; the limit is " + MAX_PAGE_BYTES
-                    + ", so choose a later rewind point or skip the mailbox");
+        OversizedChangeException(String message) {
+            super(message);
         }
     }
 

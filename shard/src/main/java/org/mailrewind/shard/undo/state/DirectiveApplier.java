@@ -356,9 +356,14 @@ public final class DirectiveApplier {
         for (long id : directive.getAdoptedOperationsList()) {
             StoredOperation operation = reader.getOperation(id);
             if (operation.removedCount() > 0 && operation.startPosition() < rewindPosition) {
-                throw refuse(
-                        directive.getUndo(),
-                        "cannot cancel operation op" + id + ", which precedes the rewind point on this shard;"
+                // A commit continues without a shard whose point is unavailable, and would wait forever after any other
+                // refusal.
+                throw new RefusedException(
+                        reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                                ? FailureCode.FAILURE_CODE_POINT_UNAVAILABLE
+                                : FailureCode.FAILURE_CODE_NOT_PERMITTED,
+                        "undo " + Diffs.formatUndoId(directive.getUndo()) + " cannot cancel operation op" + id
+                                + ", which precedes the rewind point on this shard;"
                                 + " start the undo with the --to time that `operation list` shows");
             }
         }

@@ -105,6 +105,8 @@ final class UndoPins {
                 && (repair.hasUserFilterSource() || !missed.hasUserFilterSource())
                 && (!missed.hasRescan()
                         || (repair.hasRescan()
+                                && (!repair.getRescan().getRescore()
+                                        || missed.getRescan().getRescore())
                                 && List.of("", missed.getRescan().getCondition())
                                         .contains(repair.getRescan().getCondition())))
                 && repair.getCancelledOperationsList().containsAll(missed.getCancelledOperationsList())

@@ -116,6 +116,11 @@ public final class UndoRows {
      * has one overlay, so the commits of overlapping scopes run one after the other.
      */
     public static long findAwaitedUndo(ShardReader reader, UndoDirective directive, UndoState current) {
+        for (long undo : directive.getPrecedingUndosList()) {
+            if (directive.getSequence() > current.getSequence() && !hasFinishedCommit(reader, undo)) {
+                return undo;
+            }
+        }
         boolean awaitsCommit = current.getStep() == UndoStep.UNDO_STEP_REPLAY
                 || (current.getDone() && CommitStages.isUnfinishedCommit(current));
         if (directive.getStep() != UndoStep.UNDO_STEP_COMMIT || !awaitsCommit) {
@@ -129,6 +134,13 @@ public final class UndoRows {
                 .mapToLong(ResolvedRepair::getUndo)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** The committed repair can expire before the state, or the state before the repair. */
+    private static boolean hasFinishedCommit(ShardReader reader, long undo) {
+        UndoState state = findState(reader, undo);
+        return findCommitted(reader, undo) != null
+                || (state.getStep() == UndoStep.UNDO_STEP_COMMIT && !CommitStages.isUnfinishedCommit(state));
     }
 
     private static ByteString getStatePrefix(UndoState state) {

@@ -218,7 +218,9 @@ public final class StepWorker {
             }
             long startNanos = pace.getElapsedNanos();
             MailboxWork work = openWork(mailbox);
-            long maxBytes = COMMIT_MEMORY_FACTOR * resources.memory().getLimitBytes() / 2;
+            long maxBytes = COMMIT_MEMORY_FACTOR
+                    * resources.memory().getLimitBytes()
+                    / (state.getStep() == UndoStep.UNDO_STEP_VERIFY ? 1 : 2);
             long newVerbCount = work.replayer.catchUp(mailbox, () -> checkProgress(work, maxBytes));
             countVerbs(work.replayer);
             UndoTotals mailboxTotals = work.replayer.computeTotals(mailbox);

@@ -1,0 +1,81 @@
+package org.mailrewind.coordinator.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.mailrewind.client.proto.CatchUpStatus;
+import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.UndoDirective;
+import org.mailrewind.client.proto.UndoProgress;
+import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.proto.CoordinatorState;
+import org.mailrewind.coordinator.proto.NodeDescription;
+import org.mailrewind.coordinator.proto.UndoState;
+
+/** The shard has lost two overlapping commits, and the second waits for the first, which is paused. */
+class CatchUpTaskTest {
+    @AutoClose
+    private final ThreadScheduler scheduler = new ThreadScheduler("coordinator");
+
+    private final CoordinatorState.Builder state = CoordinatorState.newBuilder()
+            .setTopology(InitialTopology.create(
+                    List.of(NodeDescription.newBuilder()
+                            .setName("storage1")
+                            .setRpcAddress("host:1")
+                            .build()),
+                    1));
+    private final CatchUpTask task = new CatchUpTask(
+            0,
+            0,
+            new Environment(
+                    scheduler, (_, _) -> new CompletableFuture<>(), state::build, _ -> new CompletableFuture<>()));
+
+    @BeforeEach
+    void repeatStepsUpToSecondCommit() {
+        for (int id = 1; id <= 2; id++) {
+            state.addUndosBuilder()
+                    .setId(id)
+                    .setSequence(10L * id)
+                    .setIsConcurrent(true)
+                    .setState(UndoState.UNDO_STATE_COMMITTING)
+                    .setPaused(id == 1);
+        }
+        task.onResponse(
+                0,
+                ControlResponse.newBuilder()
+                        .setCatchUp(CatchUpStatus.newBuilder().setAwaitsUndos(true))
+                        .build());
+        for (int step = 0; step < 3; step++) {
+            reportProgress(UndoProgress.newBuilder().setDone(true));
+        }
+    }
+
+    @Test
+    void commitIsRepeatedUntilTheShardAcceptsIt() {
+        reportProgress(UndoProgress.newBuilder().setAwaitedUndo(1));
+
+        UndoDirective directive = task.createRequest(0).getDirectUndo();
+        assertThat(directive.getUndo()).isEqualTo(2);
+        assertThat(directive.getStep()).isEqualTo(UndoStep.UNDO_STEP_COMMIT);
+    }
+
+    @Test
+    void resumeOfTheAwaitedCommitRestartsTheCatchUp() {
+        state.getUndosBuilder(0).setPaused(false).setSequence(30);
+
+        reportProgress(UndoProgress.newBuilder().setAwaitedUndo(1));
+
+        assertThat(task.createRequest(0).hasCatchUp()).isTrue();
+        assertThat(task.createRequest(0).getCatchUp().getIsComplete()).isFalse();
+    }
+
+    private void reportProgress(UndoProgress.Builder progress) {
+        task.onResponse(
+                0, ControlResponse.newBuilder().setUndoProgress(progress).build());
+    }
+}
