@@ -1,0 +1,12 @@
+# census-1: a staged cutover is seven times slower after a change of leader
+
+**Found** by an independent tester (a model). It is a regression of the unreleased continuation of stages by their earlier leader.
+
+**How it shows.** A commit changes 524,288 messages of one mailbox, and the shard's leader is stopped for 0.7 s once the stage is open. The commit ends
+212 s later (186 s in a second run), against P7's 2 minutes, and takes 31 s without the fault. With 65,536 messages it takes 22 s, against 8 s when the new leader starts the stage again.
+`tests/bug-tests/history/census_leader_change_slows_staged_cutover.py` shows it.
+
+**Cause.** `StepDriver.onOutcome` asks the earlier leader for each further part, also for those that only fold the overlay. `FollowerWorker.continueStage`
+answers once that follower has applied the previous part. An idle follower learns the commit index from the library's heartbeat, every 312 ms, and a busy one applies every 200 ms.
+
+Open.
