@@ -1,0 +1,10 @@
+# session-5: a rescan's late forward is sent as spam (open)
+
+**Found by** an independent tester (a model). Ann forwards to Bob, with Postfix and rspamd set up as the guide says. A wrong weight marks an invoice as spam. After the correction,
+`undo run --rescan` forwards it with the faulty scan's `X-Spam: Yes`. rspamd adds 5 points for that field (`SPAM_FLAG`), so an email with 1 point or more
+goes to Bob's Junk, or is discarded. Ann keeps a copy. Other sites get the field too. By reading, a further rescan repeats that input and cannot repair it.
+
+**Cause.** `OutgoingContent.createForward` sends the stored bytes. `UserFilterDiffBuilder.addLateForward` decides on the rescanned fields, but the entry
+does not record that they replace the stored ones.
+
+Open. `tests/bug-tests/history/session_late_forward_keeps_faulty_spam_field.py` shows it.
