@@ -570,7 +570,7 @@ Each patch applies to the commit that it or its entry names.
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
 - [cutover-prefetch.patch](patches/cutover-prefetch.patch)
-- [full-stop-upgrades.patch](patches/full-stop-upgrades.patch)
+- [upgrade-by-full-stop](design/upgrade-by-full-stop.md)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
 - [ordinary-failures.patch](patches/ordinary-failures.patch)

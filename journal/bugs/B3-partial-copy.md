@@ -35,3 +35,5 @@ then lasts a minute (part of B5). No mail is lost, and the client gets no `OK`. 
 
 A front-end that still runs 0.3.0 sends its pages as before, and the shard serves them as before: `UnstagedCopyTest` sends those requests.
 Test of the refusal: `AtomicCopyTest.frontEndBelowLevel4RefusesACopy*`.
+
+**Release 0.5.0** never runs beside the releases that have the remaining fault: their clusters [upgrade by a full stop](../design/upgrade-by-full-stop.md).

@@ -57,3 +57,5 @@ recovered shard may not keep its UIDVALIDITY. Kept data needs space and outlives
 **Tests.** `HistoryGapTest` and `RecoveryIT.lossyRecoveryRenewsIdentifiersRepeatsLostUndosAndKeepsTheLostMail`. Three cases of the former failed with the gap disabled.
 The scripts `forced_recovery_reuses_identifiers.py`, `lossy_resume_reuses_identifiers.py` and `forced_recovery_loses_filter.py` (both
 scenarios) exit with 0, and the last two were seen to exit with 1 before the fix.
+
+**Release 0.5.0** never runs beside the releases that have the remaining fault: their clusters [upgrade by a full stop](../design/upgrade-by-full-stop.md).

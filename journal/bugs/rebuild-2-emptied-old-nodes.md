@@ -36,3 +36,5 @@ Three new clusters of three nodes, one or two of them on 0.2.0, became healthy. 
 A fix needs a change to 0.2.0, because no replica of the group runs this release. The controls, in which all three run this release, pass.
 
 Release 0.4.0 lists this as a limit in the upgrade guide: no change can reach a released binary. The two scenarios now check that earlier mail stays.
+
+**Release 0.5.0** never runs beside the releases that have the remaining fault: their clusters [upgrade by a full stop](../design/upgrade-by-full-stop.md).

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""During the rolling upgrade, a large COPY through a front-end of release 0.3.0 stays partial if that front-end dies (B3).
+"""During the rolling upgrade, a large COPY through a front-end of release 0.4.0 stays partial if that front-end dies (B3).
 
 Trigger: the storage nodes are upgraded. A front-end that is not is killed during a COPY of 131,072 messages. The control
-lets it run. PREVIOUS_LAUNCHER names an existing build of 0.3.0.
+lets it run. PREVIOUS_LAUNCHER names an existing build of 0.4.0.
 Expected: the destination has every message or none (RFC 9051 6.4.7). Got: some.
 """
 
@@ -49,5 +49,5 @@ def check_behaviour(cluster: Cluster, control: bool) -> str | None:
 
 
 harness.LAUNCHER = os.environ.get("PREVIOUS_LAUNCHER") or subprocess.check_output(
-    [".ci/build-previous-release", "0.3.0"], text=True).splitlines()[-1]
+    [".ci/build-previous-release", "0.4.0"], text=True).splitlines()[-1]
 run_script(check_behaviour, 25200, "--storage-nodes", 1, "--frontends", 2)

@@ -24,7 +24,7 @@ ADDRESS = "ann@example.org"
 
 def upgrade_cluster(cluster: Cluster) -> None:
     cluster.launcher = LAUNCHER
-    cluster.run_json("cluster", "restart")
+    cluster.upgrade_by_full_stop()
     wait_until(lambda: cluster.run_json("cluster", "status")["feature_level"] >= 3, 90, "feature level 3")
 
 

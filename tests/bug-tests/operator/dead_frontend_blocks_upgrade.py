@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One dead front-end holds the feature level back, so no undo can start until an operator removes it.
 
-Trigger: frontend2 of a 0.1.0 cluster stops for good, and the other nodes are upgraded. The control upgrades it too.
+Trigger: frontend2 of a 0.4.0 cluster stops for good, and the other nodes are upgraded. The control upgrades it too.
 Expected: an undo can start. Got: it is refused, until `cluster remove-node frontend2`.
 """
 
@@ -12,7 +12,8 @@ from local_cluster import LAUNCHER, Cluster, build_previous_release, run_script
 
 
 def check_undo(arguments):
-    with Cluster(arguments.base_port, launcher=build_previous_release(), storage_node_count=1, frontend_count=2) as cluster:
+    with Cluster(arguments.base_port, launcher=build_previous_release("0.4.0"),
+                 storage_node_count=1, frontend_count=2) as cluster:
         version = cluster.set_filter("keep;")
         cluster.launcher = LAUNCHER
         cluster.run_json("cluster", "restart" if arguments.control else "stop-node", "frontend2")

@@ -23,9 +23,12 @@ def check_export(arguments: argparse.Namespace) -> str | None:
         cluster.deliver_emails(ADDRESS, create_email("for-ann"))
         cluster.deliver_emails(OTHER_ADDRESS, create_email("only-for-bob"))
         cluster.launcher = LAUNCHER
-        cluster.run_json("cluster", "restart", "storage1", "storage2", "frontend1")
-        cluster.run_json("cluster", "restart" if arguments.control else "stop-node", "storage3")
-        wait_until(lambda: cluster.run_json("cluster", "status")["feature_level"] == 4, 120, "feature level 4", interval=2)
+        cluster.run_json("cluster", "down")
+        if arguments.control:
+            cluster.start_nodes()
+        else:
+            cluster.start_without_storage3()
+        wait_until(lambda: cluster.run_json("cluster", "status")["feature_level"] >= 4, 120, "feature level 4", interval=2)
         if arguments.control:
             wait_until(lambda: cluster.run_json("cluster", "status")["installation_id"], 30, "the installation id")
         backup_directory = cluster.directory / "backup"

@@ -33,7 +33,7 @@ def check_export(arguments: argparse.Namespace) -> str | None:
         backup_directory = cluster.directory / "backup"
         cluster.run_json("mailbox", "export", ADDRESS, "--maildir", backup_directory)
         cluster.launcher = LAUNCHER
-        cluster.run_json("cluster", "restart")
+        cluster.upgrade_by_full_stop()
         wait_until(lambda: cluster.run_json("cluster", "status")["installation_id"], 120, "the installation id", interval=1)
         exit_status, result = cluster.run_command("mailbox", "export", OTHER_ADDRESS, "--maildir", backup_directory)
         if exit_status != 0:

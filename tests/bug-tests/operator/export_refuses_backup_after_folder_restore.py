@@ -29,7 +29,7 @@ def check_export(arguments: argparse.Namespace) -> str | None:
         if not arguments.control:
             cluster.run_json("mailbox", "import", ADDRESS, "--maildir", backup_directory)
         cluster.launcher = LAUNCHER
-        cluster.run_json("cluster", "restart")
+        cluster.upgrade_by_full_stop()
         wait_until(lambda: cluster.run_json("cluster", "status")["installation_id"], 120, "the installation id", interval=1)
         exit_status, result = cluster.run_command("mailbox", "export", ADDRESS, "--maildir", backup_directory)
         if exit_status != 0 and "export into a new directory" not in str(result):

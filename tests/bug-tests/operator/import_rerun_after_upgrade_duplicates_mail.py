@@ -33,7 +33,7 @@ def check_reruns(arguments):
 
         def upgrade_cluster():
             cluster.launcher = LAUNCHER
-            cluster.run_json("cluster", "restart")
+            cluster.upgrade_by_full_stop()
             wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 3, 90, "feature level 3")
 
         if arguments.control:

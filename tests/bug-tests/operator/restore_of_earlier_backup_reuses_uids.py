@@ -39,7 +39,7 @@ def check_restore(arguments):
         if not arguments.control:
             cluster.run_json("mailbox", "export", ADDRESS, "--maildir", backup_directory)
         cluster.launcher = LAUNCHER
-        cluster.run_json("cluster", "restart")
+        cluster.upgrade_by_full_stop()
         wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 3, 90, "feature level 3")
         print(cluster.run_json("mailbox", "import", ADDRESS, "--maildir", backup_directory))
         with contextlib.closing(cluster.open_session(ADDRESS)) as session:

@@ -33,7 +33,7 @@ def check_reruns(arguments):
         if not arguments.control:
             migrate_mail()
         cluster.launcher = LAUNCHER
-        cluster.run_json("cluster", "restart")
+        cluster.upgrade_by_full_stop()
         wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 2, 90, "feature level 2 or later")
         if arguments.control:
             migrate_mail()

@@ -41,7 +41,7 @@ def check_hash(arguments: argparse.Namespace, is_upgraded: bool = False) -> str 
             cluster.run_json("mailbox", "create", "--passwd-file", cluster.write_file("passwd", f"{ADDRESS}:{field}\n"))
         if is_upgraded:
             cluster.launcher = LAUNCHER
-            cluster.run_json("cluster", "restart")
+            cluster.upgrade_by_full_stop()
             wait_until(lambda: (cluster.run_json("cluster", "status").get("feature_level") or 0) >= 3, 90, "feature level 3")
             # A shard's level rises with a write from a front-end that knows the cluster's.
             for _ in range(3):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Two emptied nodes of 0.2.0 let a stale upgraded replica lead without a recovery (rebuild-2; P2, P3, IMP-3).
+"""Two emptied nodes of the previous release let a stale upgraded replica lead without a recovery (rebuild-2; P2, P3, IMP-3).
 
-Trigger:  only storage3 of a 0.2.0 cluster is upgraded. It is killed and misses 5 emails. The other nodes lose their disks, and
+Trigger:  only storage3 of a 0.4.0 cluster is upgraded. It is killed and misses 5 emails. The other nodes lose their disks, and
           all three start on their installed releases. With --control, the emptied nodes start on this release.
           frozen: storage3 is paused instead of killed, so its fence stays lifted.
 Expected: the shard waits for an original disk or a forced recovery (docs/design/replication.md, "The recovery fence").
@@ -23,7 +23,7 @@ from old_peer_reuses_uids_after_recovery import restart_nodes
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])

@@ -1,15 +1,13 @@
 #!/usr/bin/env python3
-"""Two emptied nodes of 0.2.0 must not follow a deposed leader that was paused (rebuild-2; P2, P3).
+"""Two emptied nodes of the previous release must not follow a deposed leader that was paused (rebuild-2; P2, P3).
 
-Trigger:  only the shard's leader of a 0.2.0 cluster is upgraded. It is paused, cut off, and misses 5 emails. The other nodes lose
-          their disks and start on 0.2.0. Then the leader continues. With --control, the emptied nodes start on this release.
-          old-leader: a node without a replica of the shard is upgraded instead, so the leader runs 0.2.0 too.
-          old-replica: likewise, and the leader is killed and restarted on 0.2.0 instead of continued.
+Trigger:  only the shard's leader of a 0.4.0 cluster is upgraded. It is paused, cut off, and misses 5 emails. The other nodes lose
+          their disks and start on 0.4.0. Then the leader continues. With --control, the emptied nodes start on this release.
+          old-leader: a node without a replica of the shard is upgraded instead, so the leader runs 0.4.0 too.
+          old-replica: likewise, and the leader is killed and restarted on 0.4.0 instead of continued.
           old-leader-only, old-replica-only: like those, but the emptied nodes start on this release.
           In these four scenarios, --control also upgrades the leader.
 Expected: the shard waits for an original disk or a forced recovery (docs/design/replication.md, "The recovery fence").
-          In old-leader and old-replica, only code of 0.2.0 takes part, and the shard may serve without the 5 emails, but keeps
-          the earlier one. That is a documented limit (docs/guide/upgrading.md, "Clusters of 0.2.0 and earlier").
 Needs root, nftables and `unshare` with a network namespace.
 """
 
@@ -30,7 +28,7 @@ SCENARIOS = ("upgraded-leader", "old-leader", "old-replica", "old-leader-only", 
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     enter_network_namespace()
     with Cluster(arguments.base_port, 5, settings={"cluster.election_timeout": "1s"}) as cluster:
         cluster.start_cluster(old_launcher)
@@ -67,8 +65,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if not poll_until(lambda: cluster.try_deliver(ADDRESS, "after") == 250, 30, 1):
             log_progress(f"the shard waits: {cluster.describe_status(leader)}")
             return None
-        is_limit = arguments.scenario in ("old-leader", "old-replica") and not arguments.control
-        missing = ({"first"} if is_limit else acknowledged) - set(cluster.read_inbox(ADDRESS).values())
+        missing = acknowledged - set(cluster.read_inbox(ADDRESS).values())
         return f"the shard serves without {len(missing)} acknowledged emails" if missing else None
 
 

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """Before an upgrade has ended, a forced recovery gives the UIDs of lost emails to other emails (W9; IMP-3, P3).
 
-Trigger:  the storage nodes of a 0.2.0 cluster are upgraded, and the front-end is not, so the level stays 2. storage3 misses
+Trigger:  the storage nodes of a 0.4.0 cluster are upgraded, and the front-end is not, so the level stays 4. storage3 misses
           5 emails, the groups are recovered from it, and other emails are offered before and after the front-end's upgrade.
-          With --control, that upgrade precedes the recovery. old-survivor: storage3 runs 0.2.0 until then too,
-          or until the recovery is refused for that reason.
+          With --control, that upgrade precedes the recovery. old-survivor: storage3 runs 0.4.0 until then too.
 Expected: no (UIDVALIDITY, UID) pair and no EMAILID names two different emails.
 Got:      they are reused.
 """
@@ -16,14 +15,14 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import LAUNCHER, Cluster, SetupError, poll_until, run_main, wait_until
+from cluster_harness import LAUNCHER, Cluster, poll_until, run_main, wait_until
 from forced_recovery_reuses_identifiers import ADDRESS, read_identifiers
 
 
 def upgrade_frontend(cluster: Cluster) -> None:
     cluster.stop_process("frontend", signal.SIGTERM)
     cluster.start_frontend()
-    wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 4, 90, "feature level 4")
+    wait_until(lambda: cluster.get_readiness(0) == 200 and cluster.get_status().get("feature_level") == 5, 90, "feature level 5")
 
 
 def describe_reuse(before: dict[str, str], after: dict[str, str]) -> str | None:
@@ -32,7 +31,7 @@ def describe_reuse(before: dict[str, str], after: dict[str, str]) -> str | None:
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     has_old_survivor = arguments.scenario == "old-survivor" and not arguments.control
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
@@ -50,22 +49,13 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         before = read_identifiers(cluster)
         cluster.kill_nodes(1, 2)
         cluster.start_node(3, launcher=old_launcher if has_old_survivor else LAUNCHER)
-        try:
-            cluster.force_recovery(3)
-        except SetupError as refusal:
-            if not has_old_survivor or "runs an earlier release" not in str(refusal):
-                raise
-            cluster.stop_node(3)
-            cluster.start_node(3)
-            has_old_survivor = False
-            cluster.force_recovery(3)
+        cluster.force_recovery(3)
         is_accepted = poll_until(lambda: cluster.try_deliver(ADDRESS, "early") == 250, 15, 1)
         if is_accepted and (reuse := describe_reuse(before, read_identifiers(cluster))):
             return reuse
-        if not is_accepted and "need the end of the upgrade" not in cluster.describe_status():
-            return f"the status does not say why the shard refuses mail: {cluster.describe_status()}"
         if has_old_survivor:
-            raise SetupError("release 0.2.0 has reused no identifier")
+            cluster.stop_node(3)
+            cluster.start_node(3)
         upgrade_frontend(cluster)
         cluster.deliver_emails(ADDRESS, "after", 5)
         return describe_reuse(before, read_identifiers(cluster))

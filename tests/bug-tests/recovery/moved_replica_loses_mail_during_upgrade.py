@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Before the feature level rises, an upgraded node deletes a moved replica without keeping its lost mail (kept-3; P2, REP-6).
 
-Trigger:  5 nodes of 0.2.0. Two hosts of the shard acknowledge an email and are killed. The shard is recovered by force from the
+Trigger:  5 nodes of 0.4.0. Two hosts of the shard acknowledge an email and are killed. The shard is recovered by force from the
           third, and rebuilt on the other nodes. The running storage nodes are upgraded, the two hosts return on the new release,
           and the front-end is upgraded last. With --control, the front-end is upgraded before they return.
 Expected: a returning replica that has been rebuilt on another node writes its Maildirs before it is deleted.
@@ -20,7 +20,7 @@ from returned_replica_loses_its_mail import ADDRESS, list_hosts, list_kept_email
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     with Cluster(arguments.base_port, 5, settings={"cluster.rebuild_delay": "20s"}) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Once a node of 0.2.0 has led a recovered coordinator, later recoveries reuse filter versions (rebuild-3; P1, P2).
+"""Once a node of the previous release has led a recovered coordinator, later recoveries reuse filter versions (rebuild-3; P1, P2).
 
-Trigger:  a 0.2.0 cluster is recovered from its only upgraded node, storage3. The others rejoin empty on 0.2.0, and one of them
+Trigger:  a 0.4.0 cluster is recovered from its only upgraded node, storage3. The others rejoin empty on 0.4.0, and one of them
           leads the coordinator for a `filter set`. The upgrade ends. Later storage3 misses the filter `discard;`, the coordinator
           is recovered from it, and accepts `keep;` before the shard returns. With --control, the others rejoin on this release.
 Expected: `keep;` skips 10,000 versions and becomes active on the shard.
@@ -34,7 +34,7 @@ def submit_filter(cluster: Cluster, number: int, source: str) -> None:
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])

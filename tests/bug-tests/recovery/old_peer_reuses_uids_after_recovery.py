@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A node of 0.2.0 that becomes the leader after a forced recovery gives the UIDs of lost emails to others (salvage-1; IMP-3, P3).
+"""A node of the previous release that becomes the leader after a forced recovery gives the UIDs of lost emails to others (salvage-1; IMP-3, P3).
 
-Trigger:  only storage3 of a 0.2.0 cluster is upgraded. It misses 5 emails, the other nodes lose their disks, and the groups are
+Trigger:  only storage3 of a 0.4.0 cluster is upgraded. It misses 5 emails, the other nodes lose their disks, and the groups are
           recovered from storage3. Then the others start empty on their installed release. With --control, they start on this one.
 Expected: no (UIDVALIDITY, UID) pair and no EMAILID names two different emails.
 Got:      the survivor transfers its leadership to an old node, which serves without a gap and reuses the identifiers.
@@ -27,7 +27,7 @@ def restart_nodes(cluster: Cluster, *numbers: int) -> None:
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
-    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+    old_launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
         cluster.create_mailboxes([ADDRESS])

@@ -4,7 +4,7 @@
 Trigger:  5 nodes. One replica of the shard is killed, and the other two acknowledge an email and are killed. The shard is
           recovered by force from the first. After `cluster.rebuild_delay` it is rebuilt on the two remaining nodes. Then
           the two old nodes return. With --control, they return before the delay has passed.
-          upgrade: the cluster runs 0.2.0, and only the two old nodes return on this release.
+          upgrade: the cluster runs 0.4.0, and only the two old nodes return on this release.
 Expected: their replicas keep their data until `cluster force-recover` is repeated, which writes the email to a file.
 Got:      both nodes delete their replicas at the start, because the shard "has moved".
 """
@@ -33,7 +33,7 @@ def list_kept_emails(cluster: Cluster) -> list[Path]:
 def run_scenario(arguments: argparse.Namespace) -> str | None:
     launcher = LAUNCHER
     if arguments.scenario == "upgrade":
-        launcher = subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip().splitlines()[-1]
+        launcher = subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip().splitlines()[-1]
     with Cluster(arguments.base_port, 5, settings={"cluster.rebuild_delay": "10m" if arguments.control else "20s"}) as cluster:
         cluster.start_cluster(launcher)
         cluster.create_mailboxes([ADDRESS])

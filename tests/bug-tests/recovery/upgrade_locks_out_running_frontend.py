@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The feature level rises while a front-end of the old release is up and serving (record-6; UPG-1, REP-1).
 
-Trigger:  the storage nodes of a 0.2.0 cluster are upgraded, and the front-end is not yet. For 15 s, the front-end cannot reach
+Trigger:  the storage nodes of a 0.4.0 cluster are upgraded, and the front-end is not yet. For 15 s, the front-end cannot reach
           one storage node, the coordinator's leader. Needs root, nftables, `setpriv` and `unshare` with a network namespace.
           With --control, the link to a follower of the coordinator fails instead.
 Expected: the level rises "once every running node has the new release" (docs/guide/upgrading.md), and mail keeps flowing.
@@ -42,7 +42,7 @@ def restart_frontend_with_group_id(cluster: Cluster, launcher: Path) -> None:
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
     old_launcher = arguments.previous_launcher or Path(
-        subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip())
+        subprocess.check_output([".ci/build-previous-release", "0.4.0"], text=True).strip())
     enter_network_namespace()
     with Cluster(arguments.base_port, shard_count=3) as cluster:
         cluster.start_cluster(old_launcher)
@@ -71,4 +71,4 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 if __name__ == "__main__":
     run_main(run_scenario, __doc__, 22900, lambda parser: parser.add_argument(
-        "--previous-launcher", type=Path, help="bin/mailrewind of release 0.2.0; by default it is built"))
+        "--previous-launcher", type=Path, help="bin/mailrewind of release 0.4.0; by default it is built"))

@@ -10,7 +10,8 @@ NEW_LAUNCHER = undo_support.LAUNCHER
 
 def upgrade_cluster(cluster):
     undo_support.LAUNCHER = NEW_LAUNCHER
-    cluster.run_cli("cluster", "restart")
+    cluster.run_cli("cluster", "down")
+    cluster.run_cli("cluster", "up")
     deadline = time.monotonic() + 120
     while cluster.run_cli("cluster", "status", check=False)["feature_level"] < 3:
         if time.monotonic() > deadline:

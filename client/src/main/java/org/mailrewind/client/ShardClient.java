@@ -86,8 +86,16 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         ticker.scheduleWithFixedDelay(this::tick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Adopts {@code map} unless a map of the same or a higher epoch is in use. */
+    /** Below {@link FeatureLevel#MIN_SERVING} the result has no shards, so that no request reaches one. */
+    public static ShardMap restrictToServingLevel(ShardMap map) {
+        return map.getFeatureLevel() >= FeatureLevel.MIN_SERVING.getNumber()
+                ? map
+                : map.toBuilder().clearShards().build();
+    }
+
+    /** Adopts {@code map} unless a map of the same or a higher epoch is in use. A map without shards gives only its level. */
     public synchronized void updateShardMap(ShardMap map) {
+        featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         if (map.getEpoch() <= mapEpoch || map.getShardsCount() == 0) {
             return;
         }
@@ -107,7 +115,6 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
         renewalPublisher.setNodes(nodes);
         rpc.setNodes(nodes);
         mapEpoch = map.getEpoch();
-        featureLevel = featureLevel.max(FeatureLevel.fromNumber(map.getFeatureLevel()));
         routes = List.copyOf(updated);
     }
 
@@ -210,7 +217,7 @@ public final class ShardClient implements MailboxClient, ControlClient, AutoClos
                 : sendRequest(request, responseConsumed, answerTimeout);
     }
 
-    /** A leader of release 0.1.0 would log a later field, and one of release 0.2.0 would refuse the request. */
+    /** A leader of an earlier release would refuse a request with a later field. */
     private static <M extends Message, R> CompletableFuture<R> sendRestricted(
             M request, FeatureLevel level, Function<M, CompletableFuture<R>> sender) {
         try {

@@ -89,6 +89,6 @@ public final class ShardMapPoller implements AutoCloseable {
         nodes = Stream.concat(seeds.stream(), ShardClient.listNodes(map).stream())
                 .distinct()
                 .toList();
-        client.updateShardMap(map);
+        client.updateShardMap(ShardClient.restrictToServingLevel(map));
     }
 }

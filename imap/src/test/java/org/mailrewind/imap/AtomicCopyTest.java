@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
-import org.mailrewind.model.FeatureLevel;
 
 /** Large commands apply once to each message, and a COPY to all or none. INBOX holds the UIDs 1 to 2048. */
 class AtomicCopyTest {
@@ -51,7 +50,6 @@ class AtomicCopyTest {
     void resetServer() {
         SERVER.isUndoActive = false;
         SERVER.runBefore(_ -> false, () -> {});
-        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
     }
 
     @Test
@@ -184,37 +182,6 @@ class AtomicCopyTest {
         assertThat(client.run("UID FETCH " + ODD_UIDS + " (RFC822.SIZE)"))
                 .filteredOn(line -> line.contains("RFC822.SIZE"))
                 .hasSize(1024);
-    }
-
-    @Test
-    void frontEndBelowLevel4RefusesACopyThatMayTakeSeveralPagesAsTemporary() throws IOException {
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        assertThat(client.exchange("COPY 1:16 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
-        assertThat(countMessages("Archive")).isZero();
-        client.run("COPY 1:15 Archive");
-        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
-        client.run("COPY 1:501 Archive");
-        assertThat(countMessages("Archive")).isEqualTo(516);
-    }
-
-    @Test
-    void frontEndBelowLevel4RefusesACopyWhoseKeywordsExceedOnePage() throws IOException {
-        StringBuilder keywords = new StringBuilder();
-        for (int index = 0; index < 100; index++) {
-            keywords.append(' ').append("k".repeat(50)).append(index);
-        }
-        client.run("STORE 1:300 +FLAGS.SILENT" + keywords);
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        assertThat(client.exchange("COPY 1:300 Archive").getLast()).startsWith("t NO [UNAVAILABLE]");
-        assertThat(countMessages("Archive")).isZero();
-    }
-
-    @Test
-    void frontEndBelowLevel4RefusesAMoveThatCouldNameAMessageTwice() throws IOException {
-        retireAllUids();
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        assertThat(client.exchange("UID MOVE " + ODD_UIDS + " Archive").getLast())
-                .startsWith("t NO [LIMIT]");
     }
 
     private void retireAllUids() throws IOException {

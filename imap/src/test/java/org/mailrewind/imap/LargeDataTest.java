@@ -19,7 +19,6 @@ import org.mailrewind.client.UidSet;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.mime.HeaderField;
-import org.mailrewind.model.FeatureLevel;
 
 /** Emails, folders and commands that need several shard requests. */
 class LargeDataTest {
@@ -31,9 +30,7 @@ class LargeDataTest {
     private final String address = SERVER.createMailbox();
 
     @AfterEach
-    void resetFeatureLevel() {
-        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
-    }
+    void resetFeatureLevel() {}
 
     @Test
     void pagedCopyOverQuotaCopiesNothing() throws IOException {

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.model.FeatureLevel;
 
 /** Writes that take several pages, while a second session changes the mailbox. INBOX holds the UIDs 1 to 1024. */
 class PagedWriteTest {
@@ -33,7 +32,6 @@ class PagedWriteTest {
 
     @BeforeEach
     void fillInbox() throws IOException {
-        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
         client = SERVER.logIn(address);
         other = SERVER.logIn(address);
         client.appendMessages("INBOX", 1);

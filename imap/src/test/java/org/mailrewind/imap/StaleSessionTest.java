@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.MailboxRequest;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
@@ -53,7 +52,6 @@ class StaleSessionTest {
     @AfterEach
     void removeFault() {
         SERVER.runBefore(_ -> false, () -> {});
-        SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
     }
 
     @ParameterizedTest
@@ -195,25 +193,6 @@ class StaleSessionTest {
     void deletionCompletesAMoveBesideAnUncopiedMessage() throws IOException {
         assertThat(runAndListMessages("UID COPY 2 Sent; CUTOVER; UID STORE 1,2 +FLAGS \\Deleted; EXPUNGE"))
                 .isEqualTo("INBOX 3, Sent 2");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1:3, '1,3'", "1, 1:3"})
-    void deletionBelowLevel3OmitsOnlyAUidThatACopyHasMissed(String copiedSet, String expectedUids) throws IOException {
-        runAndListMessages("CUTOVER");
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_2);
-        client.run("SELECT INBOX");
-        client.run("UID COPY " + copiedSet + " Sent");
-        SERVER.takeRequests();
-
-        client.run("UID STORE 1,2,3 +FLAGS \\Deleted");
-
-        assertThat(SERVER.takeRequests())
-                .filteredOn(MailboxRequest::hasStoreFlags)
-                .map(request -> UidSet.fromProto(
-                                request.getStoreFlags().getSelection().getUids())
-                        .toString())
-                .containsExactly(expectedUids);
     }
 
     @Test

@@ -31,7 +31,6 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.login.Login;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
 import org.mailrewind.security.Listener;
@@ -57,11 +56,6 @@ final class TestServer implements AutoCloseable {
         }
 
         @Override
-        public FeatureLevel getFeatureLevel() {
-            return clientFeatureLevel;
-        }
-
-        @Override
         public boolean isUndoActive() {
             return isUndoActive;
         }
@@ -75,7 +69,6 @@ final class TestServer implements AutoCloseable {
     private final ManualCutovers cutovers = new ManualCutovers();
     private final EmbeddedShard shards;
     private final Listener listener;
-    private volatile FeatureLevel clientFeatureLevel = FeatureLevel.LATEST;
     volatile boolean isUndoActive;
     private volatile Fault fault = new Fault(_ -> false, new IllegalStateException());
 
@@ -180,11 +173,6 @@ final class TestServer implements AutoCloseable {
     /** Refuses the mailbox's writes, as a staged cutover does that they outpace. */
     void refuseWrites(String address) {
         cutovers.refuseWrites(MailboxId.of(new Address(address)));
-    }
-
-    /** Sets the level that the sessions assume. The shard stays at the latest. */
-    void setClientFeatureLevel(FeatureLevel level) {
-        clientFeatureLevel = level;
     }
 
     void deleteMailbox(String address) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.RefusedException;
@@ -15,7 +14,6 @@ import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.LoginVerifier;
 import org.mailrewind.security.PasswordHashes;
 
@@ -37,9 +35,7 @@ public final class Login {
     private final MailboxClient client;
     private final String address;
     private final String passwordHash;
-    private final long epochAtLogin;
-    /** Zero until the shard has reached the feature level RELEASE_0_2. */
-    private volatile long epoch;
+    private final long epoch;
 
     private volatile boolean revoked;
 
@@ -48,15 +44,11 @@ public final class Login {
 
     private volatile long proofSharedNanos = System.nanoTime();
 
-    /** Verifies the session's password against a hash. Null unless {@link #epoch} is zero and {@link #passwordHash} is weak. */
-    private volatile @Nullable Function<String, CompletableFuture<Boolean>> rehashVerifier;
-
     private Login(MailboxClient client, String address, Account account) {
         this.client = client;
         this.address = address;
         this.passwordHash = account.getPasswordHash();
-        this.epochAtLogin = account.getLoginEpoch();
-        this.epoch = epochAtLogin;
+        this.epoch = getLoginEpoch(account);
         this.proof = account.getLoginProof();
     }
 
@@ -77,9 +69,6 @@ public final class Login {
 
     /** Implements {@link LoginVerifier.ClusterBuckets}. The bucket's name selects its shard. */
     public static CompletableFuture<Duration> chargeBucket(MailboxClient client, String name, Duration cost) {
-        if (!client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            return CompletableFuture.completedFuture(Duration.ZERO);
-        }
         return client.call(MailboxRequest.newBuilder()
                         .setAddress(name + "@login-buckets.invalid")
                         .setChargeLoginBucket(ChargeLoginBucket.newBuilder().setCostMs((int) cost.toMillis()))
@@ -118,23 +107,16 @@ public final class Login {
     /** The shard refuses the proof of a revoked login. A failure costs a later login one hash. */
     private void sendProof(long nowNanos) {
         proofSharedNanos = nowNanos;
-        if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
-            var _ = client.call(MailboxRequest.newBuilder()
-                    .setAddress(address)
-                    .setLoginEpoch(epoch)
-                    .setGetAccount(GetAccount.newBuilder().setLoginProof(proof))
-                    .build());
-        }
+        var _ = client.call(MailboxRequest.newBuilder()
+                .setAddress(address)
+                .setLoginEpoch(epoch)
+                .setGetAccount(GetAccount.newBuilder().setLoginProof(proof))
+                .build());
     }
 
     /** Replaces a weak hash in the background. If that does not happen, a later login tries again. */
     public void upgradeWeakHash(LoginVerifier verifier, byte[] verifiedPassword) {
-        if (!PasswordHashes.isWeak(passwordHash)) {
-            return;
-        }
-        if (epoch == 0) {
-            rehashVerifier = hash -> verifier.verifyRehash(verifiedPassword, hash);
-        } else if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+        if (PasswordHashes.isWeak(passwordHash)) {
             verifier.rehashIfIdle(
                     verifiedPassword,
                     hash -> client.call(MailboxRequest.newBuilder()
@@ -149,10 +131,6 @@ public final class Login {
         return address;
     }
 
-    public long getEpochAtLogin() {
-        return epochAtLogin;
-    }
-
     public long getEpoch() {
         return epoch;
     }
@@ -162,34 +140,18 @@ public final class Login {
         return revoked;
     }
 
-    /** Reads the present credentials. While {@link #getEpoch} is zero the shard checks none, so call it before each command. */
+    /** Reads the present credentials, and updates {@link #isRevoked}. */
     public CompletableFuture<Void> compareWithAccount() {
-        return readAccount(client, address).thenCompose(this::compareAccount);
-    }
-
-    private CompletableFuture<Void> compareAccount(Account account) {
-        return hasSameCredentials(account).thenAccept(isSame -> {
-            if (!isSame) {
+        return readAccount(client, address).thenAccept(account -> {
+            if (account.getPasswordHash().isEmpty() || getLoginEpoch(account) != epoch) {
                 revoked = true;
-            } else if (epoch == 0 && !revoked && account.getLoginEpoch() != 0) {
-                epoch = account.getLoginEpoch();
-                rehashVerifier = null;
             }
         });
     }
 
-    /** A rehash changes the hash within an epoch. Without an epoch, only the password tells it from a password change. */
-    private CompletableFuture<Boolean> hasSameCredentials(Account account) {
-        Function<String, CompletableFuture<Boolean>> verifier = rehashVerifier;
-        if (epoch != 0) {
-            return CompletableFuture.completedFuture(account.getLoginEpoch() == epoch);
-        }
-        String hash = account.getPasswordHash();
-        return verifier != null
-                        && account.getLoginEpoch() == INITIAL_EPOCH
-                        && (!PasswordHashes.isWeak(hash) || PasswordHashes.isWrapped(hash))
-                ? verifier.apply(hash)
-                : CompletableFuture.completedFuture(hash.equals(passwordHash));
+    /** A shard reports no epoch until it has logged an entry above the first feature level. */
+    private static long getLoginEpoch(Account account) {
+        return Math.max(account.getLoginEpoch(), INITIAL_EPOCH);
     }
 
     /** Completes with an empty account for an unknown address, a deleted mailbox and an alias. */

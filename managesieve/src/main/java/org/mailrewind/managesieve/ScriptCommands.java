@@ -136,13 +136,6 @@ final class ScriptCommands implements ScriptChecker.StoredScripts<CommandExcepti
 
     private MailboxResponse sendRequest(MailboxRequest.Builder request) throws CommandException {
         try {
-            // A session that began before its shard had login epochs must not outlast a password change either.
-            if (login.getEpoch() == 0) {
-                login.compareWithAccount().join();
-            }
-            if (login.isRevoked()) {
-                throw CommandException.createFatalError("", Login.REVOCATION_MESSAGE);
-            }
             return server.authenticator()
                     .client()
                     .call(request.setAddress(login.getAddress())

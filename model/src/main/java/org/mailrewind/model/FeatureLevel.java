@@ -14,6 +14,16 @@ public enum FeatureLevel {
     /** The highest level that this program supports, and that of a new cluster. */
     public static final FeatureLevel LATEST = RELEASE_0_5;
 
+    /**
+     * The lowest level at which this program serves, and that its peers must support. A cluster with data of a lower
+     * level upgrades by a full stop.
+     */
+    public static final FeatureLevel MIN_SERVING = RELEASE_0_4;
+
+    /** Tells an operator what to do with a cluster below {@link #MIN_SERVING}. */
+    public static final String UPGRADE_PATHS = "Either stop every node and then start them all on this release,"
+            + " or finish a rolling upgrade to 0.4.0 first";
+
     private final int number;
 
     FeatureLevel(int number) {

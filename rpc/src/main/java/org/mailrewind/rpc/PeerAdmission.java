@@ -11,7 +11,9 @@ import org.slf4j.LoggerFactory;
 
 /** Refuses peers whose release is too old for the cluster. Thread-safe. */
 final class PeerAdmission {
-    static final String REFUSAL = "the peer runs a release that is too old for the cluster's feature level; upgrade it";
+    static final String REFUSAL =
+            "the peer runs a release that is too old for this node or for the cluster's feature level;"
+                    + " upgrade it. A cluster of release 0.3.0 or earlier upgrades by a full stop or through 0.4.0";
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerAdmission.class);
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -195,11 +195,6 @@ public final class LoginVerifier implements AutoCloseable {
         }
     }
 
-    /** Checks on a hashing thread whether {@code hash} is of the already verified {@code password}. It is not throttled. */
-    public CompletableFuture<Boolean> verifyRehash(byte[] password, String hash) {
-        return results.get(computeCacheKey(hash, password), (_, _) -> submitHash(new AtomicInteger(), password, hash));
-    }
-
     @Override
     public void close() {
         executor.shutdownNow();

@@ -14,11 +14,13 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 import org.mailrewind.admin.AdminServer;
 import org.mailrewind.client.ShardClient;
 import org.mailrewind.coordinator.node.FrontendAgent;
+import org.mailrewind.coordinator.node.UpgradePathCheck;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.imap.ImapOptions;
 import org.mailrewind.imap.ImapServer;
 import org.mailrewind.login.Authenticator;
 import org.mailrewind.managesieve.ManageSieveServer;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.NettyTransport;
 import org.mailrewind.rpc.NodeAddress;
 import org.mailrewind.security.Listener;
@@ -50,8 +52,12 @@ final class FrontendNode {
     static void start(NodeContext context) throws IOException {
         NodeConfiguration configuration = context.configuration;
         NettyTransport transport = context.createTransport();
+        List<NodeAddress> seeds = configuration.cluster().storageNodes().stream()
+                .map(ClusterSettings.StorageNodeEntry::address)
+                .toList();
+        UpgradePathCheck.checkFrontend(transport.getClient(), seeds);
         ShardClient shardClient = context.createShardClient(transport);
-        transport.requirePeerLevel(shardClient::getFeatureLevel);
+        transport.requirePeerLevel(() -> shardClient.getFeatureLevel().max(FeatureLevel.MIN_SERVING));
         LoginVerifier loginVerifier = context.register(new LoginVerifier(
                 Math.max(1, context.coreCount / 2), context.registry, context.credentials.clusterSecret()));
         Path spoolDirectory =
@@ -89,9 +95,6 @@ final class FrontendNode {
             listeners.add(context.register(
                     Listener.bind(eventLoops, createListenerOptions(context, settings), protocol, context.registry)));
         }
-        List<NodeAddress> seeds = configuration.cluster().storageNodes().stream()
-                .map(ClusterSettings.StorageNodeEntry::address)
-                .toList();
         FrontendAgent agent = context.register(FrontendAgent.start(
                 describeFrontend(context), seeds, transport.getClient(), shardClient, context.registry));
         agent.monitorSpool(spoolDirectory, maxEmailBytes);

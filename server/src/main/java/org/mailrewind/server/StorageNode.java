@@ -38,11 +38,13 @@ import org.mailrewind.coordinator.node.ShardReplicas;
 import org.mailrewind.coordinator.node.SlowNodes;
 import org.mailrewind.coordinator.node.StorageAgent;
 import org.mailrewind.coordinator.node.StorageAgentOptions;
+import org.mailrewind.coordinator.node.UpgradePathCheck;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.NodeDescription;
 import org.mailrewind.coordinator.proto.NodeReport;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.RaftSettings;
@@ -77,6 +79,8 @@ final class StorageNode {
         NodeConfiguration configuration = context.configuration;
         NodeAddress address = configuration.rpc().getAdvertisedAddress();
         NettyTransport transport = context.createTransport();
+        StorageAgentOptions agentOptions = createAgentOptions(configuration);
+        UpgradePathCheck.checkStorageNode(transport.getClient(), agentOptions);
         RpcServer rpcServer = context.register(
                 transport.listen(Addresses.toSocketAddress(configuration.rpc().listen()), address));
         ShardClient shardClient = context.createShardClient(transport);
@@ -111,7 +115,6 @@ final class StorageNode {
                 shardClient,
                 context.registry));
         AtomicReference<@Nullable BackupService> backup = new AtomicReference<>();
-        StorageAgentOptions agentOptions = createAgentOptions(configuration);
         NodeDescription.Builder description = context.describeNode().setHost(address.host());
         agentOptions.initialNodes().stream()
                 .filter(node -> node.rpcAddress().equals(address))
@@ -127,7 +130,8 @@ final class StorageNode {
                 shardClient,
                 new HostedReplicas(shards, outbox, backup),
                 context.registry));
-        transport.requirePeerLevel(() -> Topologies.getRequiredPeerLevel(agent.getTopology()));
+        transport.requirePeerLevel(
+                () -> Topologies.getRequiredPeerLevel(agent.getTopology()).max(FeatureLevel.MIN_SERVING));
         Optional<BackupService.Options> backupOptions = createBackupOptions(configuration);
         if (backupOptions.isPresent()) {
             backup.set(context.register(new BackupService(backupOptions.get(), agent, raft, shards, rpcServer)));

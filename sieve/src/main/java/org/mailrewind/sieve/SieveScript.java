@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.mime.DecodingVersion;
 import org.mailrewind.mime.TextSummary;
-import org.mailrewind.model.FeatureLevel;
 
 /**
  * A compiled Sieve script (RFC 5228). Immutable and thread-safe.
@@ -51,13 +50,11 @@ public final class SieveScript {
     private final List<Command> commands;
     private final ScanPlan plan;
     private final boolean readsBody;
-    private final FeatureLevel requiredLevel;
     private final boolean readsEnvelope;
     private final DecodingVersion version;
 
-    private SieveScript(List<Command> commands, ScanPlan plan, FeatureLevel requiredLevel) {
+    private SieveScript(List<Command> commands, ScanPlan plan) {
         this.version = DecodingVersion.LATEST;
-        this.requiredLevel = requiredLevel;
         this.commands = commands;
         this.plan = plan;
         this.readsBody = plan.readsBody();
@@ -66,7 +63,6 @@ public final class SieveScript {
 
     private SieveScript(SieveScript script, DecodingVersion version) {
         this.version = version;
-        requiredLevel = script.requiredLevel;
         commands = script.commands;
         plan = script.plan;
         readsBody = script.readsBody;
@@ -161,7 +157,7 @@ public final class SieveScript {
 
     private static SieveScript compile(TokenReader reader, ScanPlan.Builder plan) throws SieveSyntaxException {
         List<Command> commands = new CommandCompiler(reader, new TestCompiler(reader, plan)).compileScript();
-        return new SieveScript(commands, plan.build(), reader.getRequiredLevel());
+        return new SieveScript(commands, plan.build());
     }
 
     /** Compiles one test, which needs no {@code require}, to a script that discards an email unless the test holds. */
@@ -175,8 +171,7 @@ public final class SieveScript {
         reader.read(Token.Kind.END, "the end of the test");
         Command.Branch discard =
                 new Command.Branch(evaluation -> !test.holds(evaluation), List.of(new Command.Discard()));
-        SieveScript script =
-                new SieveScript(List.of(new Command.If(List.of(discard))), plan.build(), reader.getRequiredLevel());
+        SieveScript script = new SieveScript(List.of(new Command.If(List.of(discard))), plan.build());
         if (script.plan.tracksDuplicates()) {
             throw new SieveSyntaxException(
                     1, 1, "'duplicate' depends on earlier deliveries, so only a filter can use it");
@@ -245,11 +240,6 @@ public final class SieveScript {
     /** Whether the script has a {@code mailboxexists} or {@code duplicate} test. */
     public boolean readsMailbox() {
         return plan.readsFolders() || plan.tracksDuplicates();
-    }
-
-    /** Returns the lowest level at which every node can compile the script. */
-    public FeatureLevel getRequiredLevel() {
-        return requiredLevel;
     }
 
     /** Whether the script has an {@code envelope} test. */

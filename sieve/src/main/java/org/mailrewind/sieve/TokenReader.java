@@ -6,9 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.sieve.Token.Kind;
 
 /** Reads the grammar elements that commands and tests share, and tracks the script's {@code require} list. */
@@ -123,16 +121,6 @@ final class TokenReader {
     @Nullable
     SieveSyntaxException getWarning() {
         return warning;
-    }
-
-    FeatureLevel getRequiredLevel() {
-        // Release 0.2.0 never finishes compiling some keys, and a variable can make any key one of them.
-        if (hasExtension("regex")) {
-            return FeatureLevel.RELEASE_0_3;
-        }
-        return Stream.of("duplicate", "spamtest", "spamtestplus", "variables").anyMatch(this::hasExtension)
-                ? FeatureLevel.RELEASE_0_2
-                : FeatureLevel.RELEASE_0_1;
     }
 
     boolean hasExtension(String extension) {

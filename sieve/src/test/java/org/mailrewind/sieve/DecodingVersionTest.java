@@ -93,13 +93,6 @@ class DecodingVersionTest {
     }
 
     @Test
-    void regexNeedsLevel3() throws SieveSyntaxException {
-        assertThat(SieveScript.compile("require \"regex\";").getRequiredLevel()).isEqualTo(FeatureLevel.RELEASE_0_3);
-        assertThat(SieveScript.compile("require \"variables\";").getRequiredLevel())
-                .isEqualTo(FeatureLevel.RELEASE_0_2);
-    }
-
-    @Test
     void excessKeywordsAreARuntimeError() throws SieveSyntaxException {
         SieveScript script = SieveScript.compile("""
                 require ["imap4flags", "variables", "fileinto"];

@@ -40,7 +40,6 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.EmailId;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.Connection;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
 import org.slf4j.Logger;
@@ -116,7 +115,7 @@ final class Delivery {
     /** One element per RCPT; the recipients that name one mailbox share their copy. */
     private final List<Copy> copiesByRecipient = new ArrayList<>();
 
-    /** Whether each copy's fingerprint covers its recipients. All front-ends start that at the same feature level. */
+    /** Whether each copy's fingerprint covers its recipients. */
     private final boolean hashesRecipients;
 
     private boolean hasFailed;
@@ -144,8 +143,7 @@ final class Delivery {
         traceHeaders = new TraceHeaders(server, connection, clientName, transaction);
         content = transaction.getEmail().content();
         identity = transaction.getEmail().identity();
-        hashesRecipients =
-                identity.anonymous() && server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
+        hashesRecipients = identity.anonymous();
         this.inputExhausted = inputExhausted;
         Map<String, Copy> copiesByMailbox = new LinkedHashMap<>();
         for (Recipient recipient : transaction.getRecipients()) {
@@ -190,7 +188,7 @@ final class Delivery {
     /** Returns one group per shard if its mailboxes can share the email's body, and otherwise one per copy. */
     private Collection<List<Copy>> groupCopiesByUpload() {
         MailboxClient client = server.client();
-        if (content.remaining() < MIN_SHARED_BYTES || !client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+        if (content.remaining() < MIN_SHARED_BYTES) {
             return copies.stream().map(List::of).toList();
         }
         return copies.stream()
@@ -204,8 +202,7 @@ final class Delivery {
     private CompletableFuture<?> storeGroup(List<Copy> group) {
         // A shared upload has no trace headers, so a retry can continue it.
         boolean mayBeInterrupted = content.remaining() > EmailUploader.CHUNK_SIZE_BYTES
-                && server.client().isUndoActive()
-                && server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
+                && server.client().isUndoActive();
         if ((group.size() > 1 || mayBeInterrupted) && !isAbandoned()) {
             CompletableFuture<EmailContent> upload = EmailUploader.uploadShared(
                     uploadClient, group.getFirst().recipient.mailbox(), content);

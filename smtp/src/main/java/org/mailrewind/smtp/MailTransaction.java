@@ -16,7 +16,6 @@ import org.mailrewind.client.RecipientDeferrals;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.ScanRecordField;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.IpNetwork;
 import org.mailrewind.smtp.RecipientResolver.Recipient;
@@ -179,7 +178,7 @@ final class MailTransaction implements AutoCloseable {
         // The fingerprints cover the scan record, so a retry matches whichever release or feature level received it.
         EmailIdentity identity = EmailIdentity.of(getSender(), content, header, ByteString.copyFrom(digest.digest()));
         ScanRecordField field = ScanRecordField.find(header);
-        if (field == null || !server.client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+        if (field == null) {
             return new ReceivedEmail(content, identity, ByteString.EMPTY);
         }
         return new ReceivedEmail(

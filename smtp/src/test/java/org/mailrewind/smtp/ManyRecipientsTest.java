@@ -15,14 +15,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UnavailableException;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 
@@ -140,12 +138,10 @@ class ManyRecipientsTest extends SmtpFixture {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"RELEASE_0_1, 20000", "RELEASE_0_2, 4000"})
-    void bodyIsSentInlineIfSmallOrDuringUpgrade(FeatureLevel level, int textBytes) throws Exception {
-        shards.featureLevel = level;
+    @Test
+    void smallBodyIsSentInline() throws Exception {
         startData(openSession(SMTP), "alice", "bob")
-                .send(EMAIL + "x".repeat(textBytes), ".")
+                .send(EMAIL + "x".repeat(4000), ".")
                 .expect("250");
 
         assertThat(shards.listRequests(UPLOAD_CHUNK)).isEmpty();

@@ -24,7 +24,6 @@ import org.mailrewind.client.proto.DeliverEmail;
 import org.mailrewind.client.proto.Delivered;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.security.CertificateAuthority;
 import org.mailrewind.security.Identity;
@@ -126,22 +125,18 @@ class SmtpSessionTest extends SmtpFixture {
         String prefix = "Envelope-to: bob@example.com\r\nReceived: by mx\r\n";
         String suffix = "Subject: a\r\n\r\n" + "text\r\n".repeat(bodyLineCount);
         SmtpTestClient client = openSession(SMTP);
-        for (FeatureLevel level : List.of(FeatureLevel.RELEASE_0_3, FeatureLevel.RELEASE_0_4)) {
-            shards.featureLevel = level;
+        for (String record : List.of("cmVj\r\n\tb3Jk", "b3RoZXI=")) {
             startData(client, "bob")
-                    .send(prefix + "X-Mailrewind-Scan: cmVj\r\n\tb3Jk\r\n" + suffix + ".")
+                    .send(prefix + "X-Mailrewind-Scan: " + record + "\r\n" + suffix + ".")
                     .expect("250");
         }
 
-        assertThat(shards.listDeliveredEmails().getFirst())
-                .endsWith(prefix + "X-Mailrewind_Scan: cmVj\r\n\tb3Jk\r\n" + suffix);
-        assertThat(shards.listDeliveredEmails().getLast()).endsWith("+0000\r\n" + prefix + suffix);
+        assertThat(shards.listDeliveredEmails()).allMatch(email -> email.endsWith("+0000\r\n" + prefix + suffix));
         DeliverEmail first = shards.listRequests(DELIVER).getFirst().getDeliver();
-        DeliverEmail retry = shards.listRequests(DELIVER).getLast().getDeliver();
-        assertThat(first.getScanRecord()).isEmpty();
-        assertThat(retry.getScanRecord().toStringUtf8()).isEqualTo("record");
-        assertThat(retry.getFingerprint()).isEqualTo(first.getFingerprint());
-        assertThat(retry.getIdentity()).isEqualTo(first.getIdentity());
+        DeliverEmail second = shards.listRequests(DELIVER).getLast().getDeliver();
+        assertThat(first.getScanRecord().toStringUtf8()).isEqualTo("record");
+        assertThat(second.getScanRecord().toStringUtf8()).isEqualTo("other");
+        assertThat(second.getFingerprint()).isNotEqualTo(first.getFingerprint());
     }
 
     @Test

@@ -58,12 +58,10 @@ final class Arguments {
         return point.build();
     }
 
-    /** Parses the field {@code until}. Its time belongs to the range once every node can resolve it so. */
-    static Point parseRangeEnd(String text, long nowMs, FeatureLevel level) {
+    /** Parses the field {@code until}. Its time belongs to the range. */
+    static Point parseRangeEnd(String text, long nowMs) {
         Point point = parsePoint("until", text, nowMs);
-        return point.toBuilder()
-                .setIncludesTime(point.hasTimeMs() && level.isAtLeast(FeatureLevel.RELEASE_0_4))
-                .build();
+        return point.toBuilder().setIncludesTime(point.hasTimeMs()).build();
     }
 
     /** Parses a number from 1 up, with or without {@code prefix}. */

@@ -95,11 +95,15 @@ public sealed class Backend permits CopyBackend {
 
     /** Logs an operator's command once per idempotency key, and returns the id of what it created or changed. */
     long submit(Request request, Command.Builder command) throws InterruptedException {
+        // A forced recovery, which the rise of the level may need, writes an audit entry.
+        if (!hasServingLevel() && !command.hasRecordAction()) {
+            throw new UnavailableException(ClusterDiagnosis.BELOW_SERVING_LEVEL, false);
+        }
         if (command.getIdempotencyKey().isEmpty()) {
             command.setIdempotencyKey(request.idempotencyKey());
         }
         command.getOriginBuilder().setActor(request.getActor()).setClientAddress(request.clientAddress());
-        if ((command.hasOpenUndo() || command.hasChangeUndo()) && hasReachedLevel3()) {
+        if (command.hasOpenUndo() || command.hasChangeUndo()) {
             command.getOriginBuilder().setClientSession(request.clientSession());
         }
         return callCoordinator(CoordinatorRequest.newBuilder().setCommand(command))
@@ -120,22 +124,14 @@ public sealed class Backend permits CopyBackend {
         try {
             precondition.check();
         } catch (RefusedException refusal) {
-            submitRefusal(request, refusal);
+            submit(request, Command.newBuilder().setRefuse(refusal.getFailure()));
         }
-    }
-
-    private void submitRefusal(Request request, RefusedException refusal) throws InterruptedException {
-        if (!isUpgraded()) {
-            throw refusal;
-        }
-        submit(request, Command.newBuilder().setRefuse(refusal.getFailure()));
     }
 
     /** Removes the entry of {@link #recordAction} if {@code failure} is a shard's refusal, and returns whether it did. */
     boolean withdrawIfRefused(Request request, CompletionException failure) throws InterruptedException {
         boolean withdraws = failure.getCause() instanceof RefusedException refusal
-                && refusal.getCode() != FailureCode.FAILURE_CODE_INTERNAL
-                && isUpgraded();
+                && refusal.getCode() != FailureCode.FAILURE_CODE_INTERNAL;
         if (withdraws) {
             callCoordinator(CoordinatorRequest.newBuilder()
                     .setCommand(Command.newBuilder().setWithdrawAction(request.idempotencyKey())));
@@ -147,46 +143,14 @@ public sealed class Backend permits CopyBackend {
         return Topologies.getFeatureLevel(getTopology());
     }
 
-    /** Returns whether every node has left release 0.1.0. */
-    boolean isUpgraded() {
-        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2);
-    }
-
-    boolean hasReachedLevel3() {
-        return getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3);
-    }
-
-    /** Refuses {@code feature} as retryable until every node has left release 0.1.0. */
-    void checkUpgraded(String feature) {
-        if (!isUpgraded()) {
-            throw new UnavailableException(feature + " is available once every node runs release 0.2.0", false);
-        }
+    boolean hasServingLevel() {
+        return Topologies.hasServingLevel(getTopology());
     }
 
     /** Refuses {@code feature} as retryable until the cluster has reached this release's feature level. */
     void checkUpgradeFinished(String feature) {
-        checkFeatureLevel(FeatureLevel.LATEST, feature);
-    }
-
-    /** Refuses {@code feature} as retryable until the cluster has reached {@code level}. */
-    void checkFeatureLevel(FeatureLevel level, String feature) {
-        if (!getFeatureLevel().isAtLeast(level)) {
+        if (getFeatureLevel() != FeatureLevel.LATEST) {
             throw new UnavailableException(FeatureLevel.describeUpgradeRefusal(feature), false);
-        }
-    }
-
-    /** Refuses a script that a node could not compile, also after it has gone back to its earlier release. */
-    void checkFilterAvailable(Request request, String source) throws InterruptedException {
-        FeatureLevel level = Arguments.compileFilter(source).getRequiredLevel();
-        if (!getFeatureLevel().isAtLeast(level)) {
-            String requirement = level == FeatureLevel.RELEASE_0_3
-                    ? "regex needs release 0.3.0"
-                    : "variables, spamtest and duplicate need release 0.2.0";
-            submitRefusal(
-                    request,
-                    new RefusedException(
-                            FailureCode.FAILURE_CODE_NOT_PERMITTED,
-                            requirement + " on every node; finish the upgrade first"));
         }
     }
 

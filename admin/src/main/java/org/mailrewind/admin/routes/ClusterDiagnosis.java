@@ -22,7 +22,6 @@ import org.mailrewind.coordinator.proto.StateDigest;
 import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.FeatureLevel;
-import org.mailrewind.raft.fence.Epochs;
 
 /**
  * Turns a survey into the findings of {@code cluster status}. Each names its cause and the next step. A problem is a
@@ -30,6 +29,9 @@ import org.mailrewind.raft.fence.Epochs;
  */
 final class ClusterDiagnosis {
     private static final long MAX_CURRENT_CAUSE_AGE_SECONDS = 10;
+    static final String BELOW_SERVING_LEVEL =
+            "the cluster has the data of release 0.3.0 or earlier, and serves only once"
+                    + " its feature level has risen; start every node on this release";
 
     private static final long MAX_CLOCK_OFFSET_MS = 1_000;
 
@@ -44,7 +46,7 @@ final class ClusterDiagnosis {
         this.topology = survey.getTopology();
         checkNodes();
         checkFrontends();
-        checkRecoveredShards();
+        checkServingLevel();
         checkDeferringShards();
         checkGroups();
         survey.listNodes().forEach(this::checkReplicas);
@@ -94,15 +96,9 @@ final class ClusterDiagnosis {
         }
     }
 
-    /** A shard cannot log the gap of a forced recovery below feature level 3, and does not serve without it. */
-    private void checkRecoveredShards() {
-        if (Topologies.getFeatureLevel(topology).isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            return;
-        }
-        List<Integer> shards = listShardsWhoseLeader(leader -> Epochs.isRecoveryBetween(0, leader.getTerm()));
-        if (!shards.isEmpty()) {
-            addHealthProblem("after their forced recovery, shards " + shards + " need the end of the upgrade to serve;"
-                    + " restart every running node on the new release, front-ends included");
+    private void checkServingLevel() {
+        if (!Topologies.hasServingLevel(topology)) {
+            addHealthProblem(BELOW_SERVING_LEVEL);
         }
     }
 

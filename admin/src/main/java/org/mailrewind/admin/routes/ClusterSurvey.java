@@ -31,9 +31,6 @@ import org.mailrewind.rpc.RpcClient;
 final class ClusterSurvey {
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
-    /** The only release whose reports have no version. */
-    private static final String UNREPORTED_VERSION = "0.1.0";
-
     /** One running replica. */
     record Replica(Node node, ReplicaReport report) {
         String getNodeName() {
@@ -125,7 +122,7 @@ final class ClusterSurvey {
 
     /** Returns the release of a node that is up. */
     Optional<String> findVersion(Node node) {
-        return findReport(node).map(report -> report.getVersion().isEmpty() ? UNREPORTED_VERSION : report.getVersion());
+        return findReport(node).map(NodeReport::getVersion);
     }
 
     List<Integer> listLeaderlessShards() {

@@ -31,7 +31,6 @@ import org.mailrewind.client.proto.MessageTrace;
 import org.mailrewind.client.proto.TraceMessages;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 
 /** What happened to inbound mail: counts over time, and the trace of single deliveries. */
 public record DeliveryRoutes(Backend backend) {
@@ -114,10 +113,6 @@ public record DeliveryRoutes(Backend backend) {
                 .map(text -> resolveRecipient(text, token))
                 .ifPresent(criteria::setAddress);
         criteria.addAllDomains(token.domains());
-        if (!criteria.getSubject().isEmpty() || criteria.getDomainsCount() > 0) {
-            // A leader of an earlier release would ignore both.
-            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "trace by subject or with a token that has domains");
-        }
         request.findParameter("since")
                 .ifPresent(text -> criteria.setSinceMs(Arguments.parseTimeMs("since", text, nowMs)));
         request.findParameter("until")

@@ -22,7 +22,6 @@ import org.mailrewind.client.proto.DeliveryCount;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.GetDeliveryCounts;
 import org.mailrewind.client.proto.TestFilter;
-import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.client.proto.VerdictChange;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
@@ -81,7 +80,6 @@ public record FilterRoutes(Backend backend) {
 
     private JsonNode setFilter(Request request) throws InterruptedException {
         String source = Arguments.checkFilter(request.readFields("source").getText("source"));
-        backend.checkFilterAvailable(request, source);
         long version = backend.submit(request, Command.newBuilder().setSetFilter(source));
         Filter filter = backend.query(createFilterQuery().setId(version).setWaitMs(Backend.COMPLETION_WAIT_MS))
                 .getFilters(0);
@@ -114,17 +112,8 @@ public record FilterRoutes(Backend backend) {
                 .setSource(source)
                 .setSince(Arguments.parsePoint("since", fields.getText("since"), nowMs))
                 .setScope(UndoRoutes.parseScope(backend, fields));
-        fields.findText("until")
-                .ifPresent(text -> test.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));
+        fields.findText("until").ifPresent(text -> test.setUntil(Arguments.parseRangeEnd(text, nowMs)));
         fields.findText("to").ifPresent(text -> test.setRewindPoint(Arguments.parsePoint("to", text, nowMs)));
-        boolean limited =
-                test.hasUntil() || test.hasRewindPoint() || !test.getScope().equals(UndoScope.getDefaultInstance());
-        // A shard of release 0.1.0 would ignore the limits.
-        if (limited && !backend.isUpgraded()) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    "until, to, mailboxes and domains need release 0.2.0 on every node; finish the upgrade first");
-        }
         UndoRoutes.checkScope(backend, test.getScope(), false);
         if (fields.getBoolean("check_range", false)) {
             OpenUndo.Builder undo = OpenUndo.newBuilder()

@@ -7,7 +7,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +35,7 @@ public final class IncidentMonitor implements AutoCloseable {
 
     private void updateCount() {
         try {
-            incidentCount = isLeader.getAsBoolean() && backend.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
+            incidentCount = isLeader.getAsBoolean() && backend.hasServingLevel()
                     ? new IncidentSurvey(backend)
                             .findIncidents(backend.getTimeMs() - RANGE.toMillis(), null).stream()
                                     .filter(incident -> incident.findEndMs() == null)

@@ -13,7 +13,6 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.GetActivity;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.model.DomainNames;
-import org.mailrewind.model.FeatureLevel;
 
 /** Reads the shards' activity and the filter versions, and finds the incidents in them. */
 record IncidentSurvey(Backend backend) {
@@ -25,7 +24,6 @@ record IncidentSurvey(Backend backend) {
 
     /** Returns the incidents with a change from {@code sinceMs} on, in {@code domain} or else in any. */
     List<Incident> findIncidents(long sinceMs, @Nullable String domain) throws InterruptedException {
-        backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "incident detection");
         Timeline timeline = Timeline.createUntilNow(sinceMs - BASELINE.toMillis(), backend.getTimeMs());
         List<String> domains = listBusiestDomains(timeline, domain);
         if (domains.isEmpty()) {

@@ -43,7 +43,6 @@ import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.client.proto.UpdateAccount;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.security.PasswordHashes;
 
 /** Accounts, aliases and histories. These go to the shards directly, where a repeated request has no effect. */
@@ -275,8 +274,7 @@ public record MailboxRoutes(Backend backend) {
                                 .collect(Collectors.joining(", "))
                         + (accounts.size() > 3 ? ", ..." : ""));
 
-        UnaryOperator<String> hasher =
-                backend.hasReachedLevel3() ? PasswordHashes.createWrappingHasher() : PasswordHashes::toStoredHash;
+        UnaryOperator<String> hasher = PasswordHashes.createWrappingHasher();
         Map<Integer, List<Account>> accountsByShard = hashPasswords(accounts.values(), hasher).stream()
                 .collect(Collectors.groupingBy(
                         account -> backend.findShard(account.getAddress()), TreeMap::new, Collectors.toList()));
@@ -387,17 +385,9 @@ public record MailboxRoutes(Backend backend) {
         }
         return Account.newBuilder()
                 .setAddress(address)
-                .setPasswordHash(checkSchemeAvailable(password))
+                .setPasswordHash(password)
                 .setQuotaBytes(fields.findCount("quota_bytes").orElse(0L))
                 .build();
-    }
-
-    /** A front-end of release 0.2.0 cannot verify a wrapped hash. */
-    private String checkSchemeAvailable(String password) {
-        if (PasswordHashes.isWrapped(password)) {
-            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "use of the password scheme WRAPPED");
-        }
-        return password;
     }
 
     private JsonNode describeMailbox(String address) {
@@ -417,9 +407,8 @@ public record MailboxRoutes(Backend backend) {
         String address = getAddress(backend, request);
         UpdateAccount.Builder update = UpdateAccount.newBuilder().setAddress(address);
         fields.findText("password")
-                .map(this::checkSchemeAvailable)
                 .map(PasswordHashes::toStoredHash)
-                .map(hash -> backend.hasReachedLevel3() ? PasswordHashes.wrapIfWeak(hash) : hash)
+                .map(PasswordHashes::wrapIfWeak)
                 .ifPresent(update::setPasswordHash);
         fields.findCount("quota_bytes").ifPresent(update::setQuotaBytes);
         backend.checkPrecondition(request, () -> checkMailbox(backend, address));
@@ -437,10 +426,8 @@ public record MailboxRoutes(Backend backend) {
     private JsonNode getHistory(Request request) {
         String address = getAddress(backend, request);
         GetHistory.Builder query = GetHistory.newBuilder().setAddress(address);
-        request.findParameter("since").ifPresent(text -> {
-            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "history with `since`");
-            query.setSinceMs(Arguments.parseTimeMs("since", text, backend.getTimeMs()));
-        });
+        request.findParameter("since")
+                .ifPresent(text -> query.setSinceMs(Arguments.parseTimeMs("since", text, backend.getTimeMs())));
         ControlResponse response = backend.callShard(
                 backend.findShard(address),
                 ControlRequest.newBuilder()
@@ -480,30 +467,21 @@ public record MailboxRoutes(Backend backend) {
             }
         });
         // The shard repeats the check, which decides between concurrent requests.
-        return storeAlias(
-                        request,
-                        mailbox,
-                        keepsExisting && backend.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4))
+        return storeAlias(request, mailbox, keepsExisting)
                 .put("mailbox", mailbox)
                 .put("previous_mailbox", Json.toNullIfEmpty(previousMailbox));
     }
 
     private JsonNode removeAlias(Request request) throws InterruptedException {
         request.readFields();
-        // Release 0.1.0's coordinator does not recognize a retry here, which would be refused after its removal.
-        if (backend.isUpgraded()) {
-            String alias = resolveAddress(backend, request.getPathParameter("alias"));
-            backend.checkPrecondition(request, () -> {
-                if (findAccount(backend, alias)
-                        .map(Account::getAliasOf)
-                        .orElse("")
-                        .isEmpty()) {
-                    throw new RefusedException(
-                            FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
-                            "there is no alias " + alias + "; `alias list` shows the aliases");
-                }
-            });
-        }
+        String alias = resolveAddress(backend, request.getPathParameter("alias"));
+        backend.checkPrecondition(request, () -> {
+            if (findAccount(backend, alias).map(Account::getAliasOf).orElse("").isEmpty()) {
+                throw new RefusedException(
+                        FailureCode.FAILURE_CODE_NO_SUCH_MAILBOX,
+                        "there is no alias " + alias + "; `alias list` shows the aliases");
+            }
+        });
         return storeAlias(request, "", false);
     }
 

@@ -13,9 +13,16 @@ import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
 import org.mailrewind.admin.http.Response;
 import org.mailrewind.admin.http.Router;
+import org.mailrewind.model.FeatureLevel;
 
 /** What concerns the answering node only: probes, metrics, and the files that it serves. */
 public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) {
+    /** The command line tells earlier releases by the lack of the parameter {@code level}. */
+    private static final Response HEALTHY = new Response(
+            200,
+            "text/plain; charset=utf-8; level=" + FeatureLevel.LATEST.getNumber(),
+            ByteString.copyFromUtf8("ok\n"));
+
     private static final String RESOURCE_DIRECTORY = "/org/mailrewind/admin/";
     private static final Pattern FILE_NAME = Pattern.compile("[a-z0-9-]+\\.([a-z]+)");
     private static final Map<String, String> CONTENT_TYPES = Map.of(
@@ -27,7 +34,7 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
 
     /** Adds only the probes and the metrics, which front-ends serve too. */
     public void registerMonitoring(Router router) {
-        router.addRoute("GET", "/healthz", Router.Access.PUBLIC, _ -> Response.ofText(200, "ok\n"));
+        router.addRoute("GET", "/healthz", Router.Access.PUBLIC, _ -> HEALTHY);
         router.addRoute(
                 "GET",
                 "/readyz",

@@ -22,7 +22,6 @@ import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.DomainNames;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.DomainWording;
 import org.mailrewind.model.proto.NoticeWording;
 import org.mailrewind.store.notice.NoticePhrase;
@@ -42,14 +41,12 @@ public record NoticeRoutes(Backend backend) {
     }
 
     /** Parses the field {@code notice} of an undo request. */
-    static Optional<NoticeWording> findUndoWording(Backend backend, Fields undoFields) {
-        Optional<Fields> fields = undoFields.findObject("notice", WORDING_FIELDS);
-        fields.ifPresent(_ -> backend.checkUpgraded("a notice's wording"));
-        return fields.map(wordingFields -> parseWording(backend, wordingFields));
+    static Optional<NoticeWording> findUndoWording(Fields undoFields) {
+        return undoFields.findObject("notice", WORDING_FIELDS).map(NoticeRoutes::parseWording);
     }
 
     private JsonNode setWording(Request request) throws InterruptedException {
-        NoticeWording wording = parseWording(backend, request.readFields(WORDING_FIELDS));
+        NoticeWording wording = parseWording(request.readFields(WORDING_FIELDS));
         boolean replaces =
                 request.findParameter("replace").filter("true"::equals).isPresent();
         if (!replaces && wording.getSerializedSize() == 0) {
@@ -63,7 +60,7 @@ public record NoticeRoutes(Backend backend) {
         return submit(request, parseScope(request).setReplaces(true));
     }
 
-    private static NoticeWording parseWording(Backend backend, Fields fields) {
+    private static NoticeWording parseWording(Fields fields) {
         NoticeWording.Builder wording = NoticeWording.newBuilder();
         try {
             fields.findText("sender").map(NoticeWordings::encodeSender).ifPresent(wording::setSender);
@@ -73,13 +70,6 @@ public record NoticeRoutes(Backend backend) {
                     .ifPresent(phrases -> wording.addAllPhrases(NoticeWordings.encodePhrases(phrases::findText)));
         } catch (IllegalArgumentException e) {
             throw ApiException.invalid(String.valueOf(e.getMessage()));
-        }
-        // Release 0.3.0 cannot list a wording with a phrase that it lacks.
-        int releasedPhraseCount = List.of(PHRASE_NAMES).indexOf(NoticePhrase.OFFLINE_CHANGES.getName());
-        for (int index = releasedPhraseCount; index < wording.getPhrasesCount(); index++) {
-            if (!wording.getPhrases(index).isEmpty()) {
-                backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "use of the phrase " + PHRASE_NAMES[index]);
-            }
         }
         return wording.build();
     }
@@ -104,7 +94,6 @@ public record NoticeRoutes(Backend backend) {
     }
 
     private JsonNode submit(Request request, SetNotice.Builder change) throws InterruptedException {
-        backend.checkUpgraded("a notice's wording");
         backend.submit(request, Command.newBuilder().setSetNotice(change));
         return describeSettings();
     }

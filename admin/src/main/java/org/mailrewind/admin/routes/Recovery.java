@@ -6,9 +6,7 @@ import java.util.Optional;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
-import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.ReplicaReport;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 
@@ -81,18 +79,6 @@ record Recovery(
                             + ", and their return would displace its recovered replica. Nothing was changed; start the"
                             + " coordinator's nodes, run `cluster resume`, or add `--group coordinator`"
                             + prerequisite);
-        }
-    }
-
-    /** A survivor of release 0.3.0 acknowledges writes alone, and an earlier one also reuses UIDs. */
-    static void checkSurvivorUpgraded(int group, NodeReport node) {
-        if (group != Topologies.COORDINATOR_GROUP
-                && !FeatureLevel.RELEASE_0_4.isSupportedBy(node.getSupportedFeatureLevel())) {
-            throw new ApiException(
-                    ApiException.Code.CONFLICT,
-                    node.getDescription().getName() + " runs an earlier release, which cannot recover "
-                            + Topologies.describeGroup(group)
-                            + " safely. Nothing was changed; restart that node on this release first");
         }
     }
 

@@ -57,8 +57,6 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
             " A recovered shard defers deliveries and other writes until a second replica has copied it.";
     private static final String SINGLE_COPY_RISK =
             " A recovered shard acknowledges mail that only one disk holds, until a second replica has copied it.";
-    private static final String UPGRADE_RISK =
-            " A recovered shard serves only once the upgrade has ended, so restart every running node on the new release first.";
 
     public void register(Router router) {
         router.addAction("POST", "/cluster/resume", this::resumeGroups);
@@ -164,19 +162,10 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
         boolean apply = fields.getBoolean("accept_data_loss", false) && !recoveries.isEmpty();
         ObjectNode result = Json.createObject();
         if (apply) {
-            recoveries.stream()
-                    .filter(recovery -> recovery.leaderless() && recovery.lossy())
-                    .forEach(recovery -> survey.findReport(recovery.survivor().node())
-                            .ifPresent(report -> Recovery.checkSurvivorUpgraded(recovery.group(), report)));
             addLostAccountChanges(result, recover(request, recoveries, acceptsSingleCopy));
         }
         return result.put("applied", apply)
-                .put(
-                        "risk",
-                        RISK
-                                + (acceptsSingleCopy ? SINGLE_COPY_RISK : DEFERRAL_RISK)
-                                + UID_VALIDITY_RISK
-                                + (backend.hasReachedLevel3() ? "" : UPGRADE_RISK))
+                .put("risk", RISK + (acceptsSingleCopy ? SINGLE_COPY_RISK : DEFERRAL_RISK) + UID_VALIDITY_RISK)
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
     }
 
@@ -325,9 +314,7 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
         DiscardHistoryRequest.Builder request = DiscardHistoryRequest.newBuilder()
                 .setIsComplete(recovery.leaderless() && Recovery.includesLog(recovery.survivor(), replica))
                 .setSafeguard(recovery.chooseSafeguard(replica));
-        if (request.getIsComplete()
-                || recovery.group() == Topologies.COORDINATOR_GROUP
-                || !backend.hasReachedLevel3()) {
+        if (request.getIsComplete() || recovery.group() == Topologies.COORDINATOR_GROUP || !backend.hasServingLevel()) {
             return CompletableFuture.completedFuture(request);
         }
         DiscardedHistory.Builder history = DiscardedHistory.newBuilder()

@@ -130,7 +130,6 @@ public record ScriptRoutes(Backend backend, boolean hasRelay) {
     }
 
     private String getAddress(Request request) {
-        backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "`sieve` command");
         return MailboxRoutes.getAddress(backend, request);
     }
 }

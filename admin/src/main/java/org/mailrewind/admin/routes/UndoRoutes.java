@@ -43,7 +43,6 @@ import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoConflicts;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.DomainNames;
-import org.mailrewind.model.FeatureLevel;
 
 /**
  * The undo commands. Each logs one coordinator command; the coordinator's leader does the rest.
@@ -124,7 +123,6 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private JsonNode repair(Request request) throws InterruptedException {
         Fields fields = request.readFields(REPAIR_FIELDS.toArray(String[]::new));
         Repair repair = parseRepair(fields, backend.getTimeMs());
-        backend.checkFilterAvailable(request, repair.getFilterSource());
         checkTimesUsable(repair.getSince(), repair.getUntil());
         CoordinatorState state = queryUndo(getUndoId(request), 0);
         backend.checkPrecondition(request, () -> {
@@ -140,7 +138,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         });
         ChangeUndo.Builder change =
                 ChangeUndo.newBuilder().setAction(UndoAction.UNDO_ACTION_REPAIR).setRepair(repair);
-        NoticeRoutes.findUndoWording(backend, fields).ifPresent(change::setNotice);
+        NoticeRoutes.findUndoWording(fields).ifPresent(change::setNotice);
         return change(request, change, REWIND_WAIT_MS);
     }
 
@@ -161,6 +159,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     private JsonNode commit(Request request) throws InterruptedException {
         Fields fields =
                 request.readFields("skip", ALLOW_UNAVAILABLE, "repair_revision", "active_filter_version", "stage");
+        // The coordinator's leader may run release 0.4.0, which would accept the commit.
+        backend.checkUpgradeFinished("commit");
         ChangeUndo.Builder commit = parsePhase(request, fields, UndoAction.UNDO_ACTION_COMMIT);
         CoordinatorState state = queryUndo(getUndoId(request), 0);
         Undo undo = getOpenUndo(state);
@@ -170,9 +170,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                     request, () -> RepairScopes.checkOverlap(backend, undo.getRepair(), undo.getScope()));
         }
         fields.findCount("repair_revision").ifPresent(commit::setRepairRevision);
-        if (backend.hasReachedLevel3()) {
-            fields.findCount("active_filter_version").ifPresent(commit::setActiveFilterVersion);
-        }
+        fields.findCount("active_filter_version").ifPresent(commit::setActiveFilterVersion);
         Optional<Fields> stage = fields.findObject("stage", "mailboxes", "domains", "percent");
         if (stage.isPresent()) {
             commit.setStage(
@@ -191,7 +189,6 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
 
     private CommitStage parseStage(Request request, Fields fields, boolean allowsUnavailable)
             throws InterruptedException {
-        backend.checkUpgradeFinished("staged commit");
         UndoScope scope = parseScope(backend, fields);
         Optional<Long> percent = fields.findCount("percent");
         if (percent.isEmpty() && scope.equals(UndoScope.getDefaultInstance())) {
@@ -250,7 +247,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .setRewindPoint(Arguments.parsePoint("the rewind point", fields.getText("to"), nowMs))
                 .setRepair(parseRepair(fields, nowMs))
                 .setScope(parseScope(backend, fields));
-        NoticeRoutes.findUndoWording(backend, fields).ifPresent(open::setNotice);
+        NoticeRoutes.findUndoWording(fields).ifPresent(open::setNotice);
         checkTimesUsable(
                 open.getRewindPoint(),
                 open.getRepair().getSince(),
@@ -395,28 +392,17 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                         text -> Arguments.parseId("operation", Names.OPERATION_PREFIX, text)))
                 .addAllCancelledClients(parseList(fields, "cancel_clients", Arguments::parseClientAddress))
                 .addAllRevertedUndos(parseList(fields, "revert_undos", UndoRoutes::parseUndoId));
-        if (repair.getCancelledClientsList().stream().anyMatch(client -> client.contains("/"))) {
-            // A shard replica of an earlier release would fail to apply the directive that the others apply.
-            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "cancellation of a network");
-        }
         fields.findText("filter").map(Arguments::checkFilter).ifPresent(repair::setFilterSource);
-        fields.findText("user_filter").ifPresent(source -> {
-            backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "repair of a user's script");
-            repair.setUserFilterSource(Arguments.checkUserScript(source, hasRelay));
-        });
+        fields.findText("user_filter")
+                .ifPresent(source -> repair.setUserFilterSource(Arguments.checkUserScript(source, hasRelay)));
         fields.findText("since").ifPresent(text -> repair.setSince(Arguments.parsePoint("since", text, nowMs)));
-        fields.findText("until")
-                .ifPresent(text -> repair.setUntil(Arguments.parseRangeEnd(text, nowMs, backend.getFeatureLevel())));
+        fields.findText("until").ifPresent(text -> repair.setUntil(Arguments.parseRangeEnd(text, nowMs)));
         Optional<String> condition = fields.findText("rescan_if").map(Arguments::checkRescanCondition);
         boolean isRescore = fields.getBoolean("rescore", false);
         if (fields.getBoolean("rescan", condition.isPresent() || isRescore)) {
             if (!hasScanner) {
                 throw ApiException.invalid((isRescore ? "a rescore" : "a rescan")
                         + " needs the setting scanner.url on every storage node");
-            }
-            backend.checkUpgraded("a rescan");
-            if (isRescore) {
-                backend.checkFeatureLevel(FeatureLevel.RELEASE_0_4, "rescore");
             }
             repair.setRescan(Rescan.newBuilder().setRescore(isRescore).setCondition(condition.orElse("")));
         } else if (isRescore) {

@@ -143,10 +143,10 @@ class ClusterDiagnosisTest {
 
     @Test
     void oldNodeIsNamedInAWarning() {
-        topology.clearFeatureLevel();
-        status.getFrontendsBuilder(0).clearSupportedFeatureLevel();
+        topology.setFeatureLevel(4);
+        status.getFrontendsBuilder(0).setSupportedFeatureLevel(4).setVersion("0.4.0");
 
-        assertOnlyWarning(": frontend1 (0.1.0)");
+        assertOnlyWarning(": frontend1 (0.4.0)");
     }
 
     @Test

@@ -121,14 +121,6 @@ class RecoveryTest {
                 .isEqualTo(Safeguard.SAFEGUARD_KEEP_BACKUP);
     }
 
-    @Test
-    void shardSurvivorOfAnEarlierReleaseIsRefused() {
-        NodeReport.Builder report = NodeReport.newBuilder();
-        Recovery.checkSurvivorUpgraded(0, report.setSupportedFeatureLevel(4).build());
-        NodeReport outdated = report.setSupportedFeatureLevel(3).build();
-        assertThatThrownBy(() -> Recovery.checkSurvivorUpgraded(0, outdated)).hasMessageContaining("earlier release");
-    }
-
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "a later term beats a longer tail,        3,          20, 10, 2, 90, 10",

@@ -42,6 +42,7 @@ public final class AdminClient {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final int RACED_ENDPOINT_COUNT = 3;
+    private static final Resource CLUSTER_STATUS = Resource.of("cluster");
 
     private final HttpClient http;
     private final List<URI> endpoints;
@@ -50,6 +51,11 @@ public final class AdminClient {
     private final UnaryOperator<Resource> addParameters;
     private volatile int endpointIndex;
     private volatile boolean contacted;
+
+    private volatile boolean refusesOldClusters;
+
+    /** Set from the first health checks, and cleared once {@link #checkClusterRelease} has passed. */
+    private volatile boolean hasUncheckedOldNode;
 
     /** Creates a client that retries each request for up to {@code retryTimeout}. */
     public AdminClient(ClientConfiguration configuration, Duration retryTimeout) throws IOException {
@@ -78,6 +84,11 @@ public final class AdminClient {
         contacted = true;
     }
 
+    /** Makes each later request, except the cluster's status, fail on a cluster of release 0.3.0 or earlier. */
+    public void refuseOldClusters() {
+        refusesOldClusters = true;
+    }
+
     /** Returns a client that adds a query parameter to each request, and stays with the node that has answered last. */
     public AdminClient withParameter(String name, String value) {
         return new AdminClient(this, resource -> resource.with(name, value));
@@ -99,14 +110,14 @@ public final class AdminClient {
 
     /** Prefers an upgraded node's answer: one of an earlier release does not name the nodes that an upgrade waits for. */
     public ObjectNode getClusterStatus() throws IOException, InterruptedException {
-        ObjectNode status = get(Resource.of("cluster"));
+        ObjectNode status = get(CLUSTER_STATUS);
         for (int askedCount = 1;
                 askedCount < endpoints.size()
                         && status.path("supported_feature_level").asInt() < FeatureLevel.LATEST.getNumber();
                 askedCount++) {
             int nextIndex = (endpointIndex + 1) % endpoints.size();
             endpointIndex = nextIndex;
-            status = get(Resource.of("cluster"));
+            status = get(CLUSTER_STATUS);
         }
         return status;
     }
@@ -117,21 +128,18 @@ public final class AdminClient {
      */
     public void waitForUpgrade(String feature) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        while (!hasFeatureLevel(FeatureLevel.LATEST)) {
+        while (!isUpgradeFinished()) {
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new ApiException(Json.createObject()
-                        .put("error", FeatureLevel.describeUpgradeRefusal(feature))
-                        .put("code", "unavailable"));
+                throw createUnavailableError(FeatureLevel.describeUpgradeRefusal(feature));
             }
             Thread.sleep(PROBE_INTERVAL);
         }
     }
 
-    /** Returns whether the cluster has reached {@code level}. */
-    public boolean hasFeatureLevel(FeatureLevel level) throws IOException, InterruptedException {
+    private boolean isUpgradeFinished() throws IOException, InterruptedException {
         // A survey waits for every node. A node of an earlier release ignores the parameter.
-        ObjectNode status = get(Resource.of("cluster").with("survey", "false"));
-        return status.path("feature_level").asInt() >= level.getNumber();
+        ObjectNode status = get(CLUSTER_STATUS.with("survey", "false"));
+        return status.path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
     }
 
     /** Receives the pages of a listing, in order. */
@@ -193,8 +201,34 @@ public final class AdminClient {
 
     /** Completes with whether {@code url}, a health or readiness endpoint, answers 200 in time. */
     public CompletableFuture<Boolean> probeEndpoint(URI url) {
-        return http.sendAsync(HttpRequest.newBuilder(url).timeout(PROBE_TIMEOUT).build(), BodyHandlers.discarding())
-                .handle((response, failure) -> failure == null && response.statusCode() == 200);
+        return sendProbe(url).handle((response, failure) -> failure == null && response.statusCode() == 200);
+    }
+
+    private CompletableFuture<HttpResponse<Void>> sendProbe(URI url) {
+        return http.sendAsync(HttpRequest.newBuilder(url).timeout(PROBE_TIMEOUT).build(), BodyHandlers.discarding());
+    }
+
+    /**
+     * Refuses a cluster below {@link FeatureLevel#MIN_SERVING} on an earlier release, whose nodes would ignore options.
+     * One node decides, because this release never joins such a cluster.
+     */
+    private void checkClusterRelease(URI endpoint) throws IOException, InterruptedException {
+        HttpResponse<byte[]> response;
+        try {
+            response = awaitResponse(HttpRequest.newBuilder(endpoint.resolve(CLUSTER_STATUS.target()))
+                    .header("Authorization", authorization)
+                    .build());
+        } catch (ExecutionException e) {
+            // The caller's own request reports the outage, or reaches another node.
+            return;
+        }
+        if (response.statusCode() == 200
+                && Json.parseObject(response.body()).path("feature_level").asInt()
+                        < FeatureLevel.MIN_SERVING.getNumber()) {
+            throw new IOException("the cluster has the feature level of release 0.3.0 or earlier; use the command line"
+                    + " of its own release until it is upgraded. " + FeatureLevel.UPGRADE_PATHS);
+        }
+        hasUncheckedOldNode = false;
     }
 
     private byte[] exchange(String method, Resource resource, @Nullable String contentType, BodyPublisher body)
@@ -209,6 +243,9 @@ public final class AdminClient {
         }
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         int firstIndex = contacted ? endpointIndex : findResponsiveEndpoint();
+        if (refusesOldClusters && hasUncheckedOldNode && !resource.equals(CLUSTER_STATUS)) {
+            checkClusterRelease(endpoints.get(firstIndex));
+        }
         IOException lastFailure = null;
         for (int attempt = 0; ; attempt++) {
             int index = (firstIndex + attempt) % endpoints.size();
@@ -222,9 +259,14 @@ public final class AdminClient {
                     endpointIndex = index;
                     return response.body();
                 }
-                lastFailure = parseError(response);
-                if (response.statusCode() != 503) {
-                    throw lastFailure;
+                ApiException error = parseError(response);
+                if (isUnknownToNode(method, error)) {
+                    lastFailure = createUnavailableError(endpoint + " runs an earlier release, which lacks this command"
+                            + " or option; try again after its upgrade (" + error.getMessage() + ")");
+                } else if (response.statusCode() == 503) {
+                    lastFailure = error;
+                } else {
+                    throw error;
                 }
             } catch (ExecutionException e) {
                 // An explanation from the cluster is more useful than another node's connection error.
@@ -244,13 +286,37 @@ public final class AdminClient {
 
     /** Races a few nodes' health checks, so that one frozen node does not delay every command. */
     private int findResponsiveEndpoint() {
-        CompletableFuture<Integer> first = new CompletableFuture<>();
+        record Answer(int index, boolean isOldNode) {}
+        CompletableFuture<Answer> first = new CompletableFuture<>();
         CompletableFuture<?>[] probes = IntStream.range(0, Math.min(endpoints.size(), RACED_ENDPOINT_COUNT))
-                .mapToObj(index -> probeEndpoint(endpoints.get(index).resolve("/healthz"))
-                        .thenApply(alive -> alive && first.complete(index)))
+                .mapToObj(index -> sendProbe(endpoints.get(index).resolve("/healthz"))
+                        .handle((response, failure) -> failure == null
+                                && response.statusCode() == 200
+                                && first.complete(new Answer(index, isFromOldNode(response)))))
                 .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(probes).thenRun(() -> first.complete(0));
-        return first.join();
+        CompletableFuture.allOf(probes).thenRun(() -> first.complete(new Answer(0, true)));
+        Answer answer = first.join();
+        hasUncheckedOldNode = answer.isOldNode();
+        return answer.index();
+    }
+
+    /** From release 0.5.0 on, the type of a health check's answer has the parameter {@code level}. */
+    private static boolean isFromOldNode(HttpResponse<Void> healthResponse) {
+        return healthResponse
+                .headers()
+                .firstValue("Content-Type")
+                .filter(type -> !type.contains("level="))
+                .isPresent();
+    }
+
+    /** A node of release 0.4.0 answers so to a later route or field, and has then changed nothing. */
+    private static boolean isUnknownToNode(String method, ApiException error) {
+        String message = error.getBody().path("error").asText();
+        return message.startsWith("there is no " + method + " /") || message.startsWith("unknown field '");
+    }
+
+    private static ApiException createUnavailableError(String message) {
+        return new ApiException(Json.createObject().put("error", message).put("code", "unavailable"));
     }
 
     private HttpResponse<byte[]> awaitResponse(HttpRequest request) throws ExecutionException, InterruptedException {

@@ -52,6 +52,7 @@ final class BackupCommands extends BaseCommand {
             description =
                     "Continue the backup in a new or emptied store at backup.url. The first store does not need this.")
     void initializeStore() throws IOException, InterruptedException {
+        getClient().waitForUpgrade("backup init");
         printResult(
                 getClient().post(Resource.of("backup", "init"), Json.createObject()),
                 "The backup now goes to this store; `backup create` waits for its first upload.");

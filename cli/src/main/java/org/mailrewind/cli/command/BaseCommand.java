@@ -42,6 +42,7 @@ abstract class BaseCommand {
     final AdminClient getClient() throws IOException {
         if (client == null) {
             client = new AdminClient(readClientConfiguration(), getRoot().retryTimeout);
+            client.refuseOldClusters();
         }
         return client;
     }

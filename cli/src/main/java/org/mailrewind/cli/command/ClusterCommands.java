@@ -22,7 +22,6 @@ import org.mailrewind.cli.local.ClusterDirectory;
 import org.mailrewind.cli.local.ClusterOptions;
 import org.mailrewind.cli.local.LocalCluster;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.server.config.NodeConfiguration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -256,17 +255,6 @@ final class ClusterCommands extends BaseCommand {
                                     "Let recovered shards acknowledge writes before they have a second replica. By default they defer them.")
                     boolean acceptsSingleCopy)
             throws IOException, InterruptedException {
-        // This also selects an upgraded node for the request, and that node checks the survivors' release.
-        if (accepted
-                && getClient()
-                                .getClusterStatus()
-                                .path("supported_feature_level")
-                                .asInt()
-                        < FeatureLevel.RELEASE_0_4.getNumber()) {
-            throw new IOException(
-                    "every node that answers runs an earlier release, which cannot recover a shard safely."
-                            + " Nothing was changed; restart the surviving nodes on this release first");
-        }
         ObjectNode body = Json.createObject().put("accept_data_loss", accepted).put("from", nodeName);
         if (acceptsSingleCopy) {
             body.put("accept_single_copy", true);

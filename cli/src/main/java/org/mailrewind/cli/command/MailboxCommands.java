@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
@@ -37,7 +36,6 @@ import org.mailrewind.cli.migration.SettingFiles;
 import org.mailrewind.cli.migration.SourceFolder;
 import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.security.PasswdFile;
 import org.mailrewind.security.PasswordHashes;
@@ -79,8 +77,7 @@ final class MailboxCommands extends BaseCommand {
         if (entries.size() > CREATE_BATCH_MAILBOXES) {
             checkAddressesAvailable(client, firstSpellings.keySet());
         }
-        UnaryOperator<String> hasher =
-                createPasswordHasher(client, entries.stream().map(PasswdFile.Entry::passwordField));
+        UnaryOperator<String> hasher = PasswordHashes.createWrappingHasher();
         AtomicLong hashedCount = new AtomicLong();
         long createdCount = 0;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
@@ -113,15 +110,6 @@ final class MailboxCommands extends BaseCommand {
                 Json.createObject().put("created", createdCount).put("existing", existingCount),
                 "Created " + formatCount(createdCount, "mailbox")
                         + (existingCount == 0 ? "." : "; " + formatCount(existingCount) + " already existed."));
-    }
-
-    /** Returns a thread-safe function from one of {@code fields} to the hash to store. It wraps each weak hash once. */
-    private static UnaryOperator<String> createPasswordHasher(AdminClient client, Stream<String> fields)
-            throws IOException, InterruptedException {
-        if (fields.noneMatch(PasswordHashes::isWrappable) || !client.hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
-            return PasswordHashes::toStoredHash;
-        }
-        return PasswordHashes.createWrappingHasher();
     }
 
     /** The cluster checks only one batch at a time, so it would refuse a later batch after creating the earlier ones. */
@@ -229,6 +217,7 @@ final class MailboxCommands extends BaseCommand {
                     String destination,
             @Option(names = "--dry-run", description = "Count what would return, and change nothing.") boolean dryRun)
             throws IOException, InterruptedException {
+        getClient().waitForUpgrade("restore");
         JsonNode result = getClient()
                 .post(
                         Resource.of("mailboxes", address, "restores"),

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.FeatureLevel;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -333,6 +332,7 @@ final class UndoCommands extends BaseCommand {
                     Long revision,
             @Option(names = "--id", paramLabel = "ID", description = ID_DESCRIPTION) @Nullable String id)
             throws IOException, InterruptedException {
+        getClient().waitForUpgrade("commit");
         ObjectNode body = phase.toJson().put("repair_revision", revision);
         if (stage.isPresent()) {
             body.set("stage", stage.toJson());
@@ -354,10 +354,7 @@ final class UndoCommands extends BaseCommand {
                 throw new IOException("nothing was committed, and the undo is still open");
             }
             body.set("repair_revision", report.path("repair_revision"));
-            // A node of an earlier release refuses the field.
-            if (getClient().hasFeatureLevel(FeatureLevel.RELEASE_0_3)) {
-                addReviewedFilterVersion(body, report);
-            }
+            addReviewedFilterVersion(body, report);
         }
         return printCommitOutcome(runPhase("commit", targetId, body), stage.isPresent() ? "staged" : "committed");
     }

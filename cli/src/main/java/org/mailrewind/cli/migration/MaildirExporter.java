@@ -31,7 +31,6 @@ import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.MailboxScripts;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.output.ProgressBar;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 
 /**
@@ -121,9 +120,7 @@ public final class MaildirExporter {
         try (MaildirWriter writer = new MaildirWriter(root, 0)) {
             writer.writeControlFile(MaildirFormat.SUBSCRIPTIONS_FILE, subscriptions);
         }
-        int scriptCount = client.hasFeatureLevel(FeatureLevel.RELEASE_0_4)
-                ? ScriptExporter.exportScripts(new MailboxScripts(client, address), root)
-                : 0;
+        int scriptCount = ScriptExporter.exportScripts(new MailboxScripts(client, address), root);
         long messageCount = foldersByDirectory.values().stream()
                 .mapToLong(folder -> folder.uidsByBaseName().size())
                 .sum();

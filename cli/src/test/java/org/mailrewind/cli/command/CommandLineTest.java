@@ -90,6 +90,14 @@ class CommandLineTest {
     }
 
     @Test
+    void routeThatANodeLacksIsRetried() throws IOException {
+        addReply(404, "{'error': 'there is no GET /api/v1/aliases; see /api/v1/openapi.yaml'}");
+        addReply(200, "{'aliases': []}");
+        assertThat(execute("alias", "list")).isZero();
+        assertThat(requests).hasSize(2);
+    }
+
+    @Test
     void aRefusalIsReportedWithoutARetry() throws IOException {
         addReply(400, "{'error': 'line 2, column 1: unknown command', 'line': 2}");
         Path script = Files.writeString(directory.resolve("script"), "\uFEFFkeep;");
@@ -140,6 +148,7 @@ class CommandLineTest {
 
     @Test
     void restoreWithoutAMatchNamesTheListing() {
+        addReply(200, "{'feature_level': " + FeatureLevel.LATEST.getNumber() + "}");
         addReply(200, "{'operation_id': 'op1', 'kind': 'restore', 'messages_restored': 0}");
         assertThat(execute("mailbox", "restore", "a@b", "--folder", "Misspelled"))
                 .isZero();
@@ -199,12 +208,27 @@ class CommandLineTest {
         assertThat(errorOutput.toString()).contains("Invalid value for option '--retry-timeout'");
     }
 
-    @Test
-    void forcedRecoveryIsNotSentToAnEarlierRelease() {
-        addReply(200, "{'feature_level': 2}");
-        assertThat(execute("cluster", "force-recover", "--accept-data-loss")).isEqualTo(1);
-        assertThat(errorOutput.toString()).contains("earlier release");
+    @ParameterizedTest
+    @ValueSource(strings = {"cluster force-recover --accept-data-loss", "message trace --subject a"})
+    void commandIsNotSentToAClusterBeforeLevel4(String command) {
+        server.removeContext("/healthz");
+        server.createContext("/healthz", exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", "text/plain; charset=utf-8");
+            sendReply(exchange, new Reply(200, "ok"));
+        });
+        addReply(200, "{'feature_level': 3}");
+        assertThat(execute(command.split(" "))).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("0.3.0 or earlier");
         assertThat(requests).extracting(Request::target).containsExactly("/api/v1/cluster");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"undo commit", "mailbox restore a@b", "backup init"})
+    void commandThatRelease04WouldAcceptWaitsForTheRise(String command) {
+        addReply(200, "{'feature_level': 4}");
+        assertThat(execute(("--retry-timeout 0s " + command).split(" "))).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("until the cluster's upgrade has finished");
+        assertThat(requests).extracting(Request::target).containsExactly("/api/v1/cluster?survey=false");
     }
 
     @Test
@@ -247,6 +271,7 @@ class CommandLineTest {
             """)
     void aCommitFailsIfItsOwnErrorNamesAnOmittedShard(
             String state, String option, String verification, int expectedStatus) {
+        addReply(200, "{'feature_level': " + FeatureLevel.LATEST.getNumber() + "}");
         addReply(
                 200,
                 "{'id': 'u4', 'state': '" + state + "', 'error': 'shards {3} lack this commit', 'verification': "
@@ -299,10 +324,8 @@ class CommandLineTest {
                 .isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void weakHashesAreWrappedFromFeatureLevel3(int featureLevel) throws IOException {
-        addReply(200, "{'feature_level': " + featureLevel + "}");
+    @Test
+    void weakHashesAreWrapped() throws IOException {
         addReply(200, "{'created': 1}");
         Path file = Files.writeString(
                 directory.resolve("passwd"), "ann@example.com:{PLAIN-MD5}2ab96390c7dbe3439de74d0c9b0b1767\n");
@@ -313,7 +336,7 @@ class CommandLineTest {
         String hash = Json.parseObject(requests.getLast().body().getBytes(UTF_8))
                 .at("/mailboxes/0/password")
                 .asText();
-        assertThat(hash).startsWith(featureLevel == 3 ? "{WRAPPED}MD5$$argon2id$" : "{PLAIN-MD5}");
+        assertThat(hash).startsWith("{WRAPPED}MD5$$argon2id$");
         assertThat(PasswordHashes.verifyPassword("hunter2", hash)).isTrue();
     }
 

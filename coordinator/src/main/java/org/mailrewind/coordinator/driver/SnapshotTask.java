@@ -3,10 +3,8 @@ package org.mailrewind.coordinator.driver;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
-import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Snapshot;
-import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +20,6 @@ record SnapshotTask(Snapshot snapshot, Environment environment) implements Shard
     @Override
     public ControlRequest.Builder createRequest(int shard) {
         ControlRequest.Builder request = ControlRequest.newBuilder().setCreateSnapshot(snapshot.getName());
-        if (!Topologies.getFeatureLevel(environment.state().get().getTopology()).isAtLeast(FeatureLevel.RELEASE_0_3)) {
-            return request;
-        }
         long timeMs = snapshot.getOrigin().getTimeMs();
         return snapshot.getIsAdopted()
                 ? request.setAdoptedSnapshotMs(timeMs).setAdoptionRecoveryEpoch(snapshot.getRecoveryEpoch())

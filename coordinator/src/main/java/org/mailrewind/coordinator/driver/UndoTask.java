@@ -16,7 +16,6 @@ import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.driver.ShardTask.Next;
-import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.NodeProgress;
@@ -27,7 +26,6 @@ import org.mailrewind.coordinator.state.LostDirectives;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.ClientNetwork;
-import org.mailrewind.model.FeatureLevel;
 
 /** Repeats one directive to every shard until it is done there, and sums the shards' progress. */
 final class UndoTask implements ShardTask {
@@ -200,10 +198,7 @@ final class UndoTask implements ShardTask {
             replayingShards.set(shard);
             return Next.CONTINUE;
         }
-        if (replayingShards.get(shard)
-                && refused.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE
-                && Topologies.getFeatureLevel(environment.state().get().getTopology())
-                        .isAtLeast(FeatureLevel.RELEASE_0_3)) {
+        if (replayingShards.get(shard) && refused.getCode() == FailureCode.FAILURE_CODE_POINT_UNAVAILABLE) {
             if (shardsAwaitingPoints.get(shard)
                     || hasPendingPoints(environment.state().get())) {
                 return Next.POLL;

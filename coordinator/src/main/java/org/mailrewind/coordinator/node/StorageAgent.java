@@ -43,7 +43,6 @@ import org.mailrewind.coordinator.proto.TopologyRequest;
 import org.mailrewind.coordinator.proto.TopologyResponse;
 import org.mailrewind.coordinator.state.States;
 import org.mailrewind.coordinator.state.UndoDirectives;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftNode;
 import org.mailrewind.raft.disk.DiskOperation;
@@ -272,7 +271,7 @@ public final class StorageAgent implements AutoCloseable {
     /** Returns whether every replica that belongs here has caught up and knows its leader. */
     public boolean isReady() {
         Topology topology = getTopology();
-        return topology.getEpoch() > 0 && reconciler.areAllServing(topology);
+        return Topologies.hasServingLevel(topology) && reconciler.areAllServing(topology);
     }
 
     public boolean leadsCoordinator() {
@@ -369,12 +368,11 @@ public final class StorageAgent implements AutoCloseable {
 
     /**
      * Returns why this node must not stamp a log entry with its time. The survivor of a forced recovery has no other clock
-     * to ask, and a node of release 0.1.0 serves none.
+     * to ask.
      */
     private Optional<String> findStampRefusal(BooleanSupplier isSoleVoter) {
-        boolean mayStamp = clock.isSynchronized()
-                || !Topologies.getFeatureLevel(getTopology()).isAtLeast(FeatureLevel.RELEASE_0_2)
-                || (!clock.isDisputed() && isSoleVoter.getAsBoolean());
+        boolean mayStamp = clock.isSynchronized() || (!clock.isDisputed() && isSoleVoter.getAsBoolean());
+
         return mayStamp
                 ? Optional.empty()
                 : Optional.of("no other storage node's clock confirms the time of " + description.getName());

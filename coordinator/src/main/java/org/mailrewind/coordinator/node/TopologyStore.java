@@ -29,6 +29,7 @@ final class TopologyStore {
     /** Precedes a topology above the first feature level. No protobuf message starts with it. */
     private static final ByteString LEVEL_MARKER = ByteString.copyFrom(new byte[] {0});
 
+    private final Path directory;
     private final Path file;
     private final NodeAddress self;
     private final Consumer<Topology> listener;
@@ -38,6 +39,7 @@ final class TopologyStore {
     /** {@code listener} receives every newer topology, starting with the stored one. */
     TopologyStore(Path directory, NodeAddress self, Consumer<Topology> listener) throws IOException {
         DurableFiles.createDirectories(directory);
+        this.directory = directory;
         this.file = getFile(directory);
         this.self = self;
         this.listener = listener;
@@ -57,15 +59,23 @@ final class TopologyStore {
         return Optional.of(deferred).filter(candidate -> candidate.getEpoch() > topology.getEpoch());
     }
 
-    /** Reads the file. A damaged one counts as missing, because every other node has a copy. */
     synchronized void load() throws IOException {
+        Topology stored = readTopology(directory);
+        if (stored.getEpoch() > 0) {
+            publish(stored);
+        }
+    }
+
+    /** The epoch is zero if the file is missing. A damaged one counts as missing, because every other node has a copy. */
+    static Topology readTopology(Path directory) throws IOException {
+        Path file = getFile(directory);
         if (!Files.exists(file)) {
-            return;
+            return Topology.getDefaultInstance();
         }
         Optional<ByteBuffer> content = ChecksummedFiles.readContent(file);
         if (content.isEmpty()) {
             LOG.warn("{} fails its checksum; asking the other nodes for the topology", file);
-            return;
+            return Topology.getDefaultInstance();
         }
         ByteString encoded = ByteString.copyFrom(content.get());
         Topology stored =
@@ -75,7 +85,7 @@ final class TopologyStore {
                     file + " has feature level " + stored.getFeatureLevel() + ", but this release supports up to "
                             + FeatureLevel.LATEST.getNumber() + "; run the release that wrote it or a later one");
         }
-        publish(stored);
+        return stored;
     }
 
     /** Takes {@code candidate} if it is newer. Blocks on disk I/O. */

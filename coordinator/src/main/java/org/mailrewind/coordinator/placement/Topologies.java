@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.proto.ShardMap;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeRole;
@@ -41,6 +42,11 @@ public final class Topologies {
 
     public static FeatureLevel getFeatureLevel(Topology topology) {
         return FeatureLevel.fromNumber(topology.getFeatureLevel());
+    }
+
+    /** Returns whether the cluster has reached {@link FeatureLevel#MIN_SERVING}. */
+    public static boolean hasServingLevel(Topology topology) {
+        return topology.getFeatureLevel() >= FeatureLevel.MIN_SERVING.getNumber();
     }
 
     /** Returns the level below which a node refuses a peer. */
@@ -176,6 +182,6 @@ public final class Topologies {
                     .addAllReplicas(
                             listHosts(placement).stream().map(addresses::get).toList());
         }
-        return map.build();
+        return ShardClient.restrictToServingLevel(map.build());
     }
 }

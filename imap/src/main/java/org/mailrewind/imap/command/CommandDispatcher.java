@@ -70,9 +70,6 @@ public final class CommandDispatcher {
             reader.checkCommandSize();
             type.checkState(session);
             boolean checksLogin = session.isAuthenticated() && type != CommandType.LOGOUT;
-            if (checksLogin) {
-                session.getMailbox().checkLoginBeforeCommand();
-            }
             Command command = type.parseArguments(reader);
             String text = command.execute(session);
             if (checksLogin) {
@@ -101,7 +98,7 @@ public final class CommandDispatcher {
     private static ImapException checkLoginAfterFailure(Session session, ImapException failure) {
         try {
             if (session.isAuthenticated() && failure.getStatus() != ImapException.Status.BYE) {
-                session.getMailbox().checkLoginAfterFailure();
+                session.getMailbox().checkLoginAfterCommand();
             }
             return failure;
         } catch (ImapException revocation) {

@@ -12,7 +12,6 @@ import org.mailrewind.imap.session.MailboxAccess;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
-import org.mailrewind.model.FeatureLevel;
 
 /**
  * EXPUNGE, UID EXPUNGE and CLOSE.
@@ -88,12 +87,12 @@ record ExpungeCommand(@Nullable MessageSet messages) implements Command {
         folder.getUidsMarkedDeleted().clear();
     }
 
-    /** The view can hold a retired UID that another session has marked. Only level 3 knows in which folder it did so. */
+    /** The view can hold a retired UID that another session has marked. */
     private static void expungeRetiredUids(Session session) {
         SelectedFolder folder = session.getSelectedFolder();
         UidSet absentUids = folder.getUnreportedExpunges();
         UidSet uids = absentUids.subtract(folder.getUidsMarkedDeleted().intersect(absentUids));
-        if (!uids.isEmpty() && session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_3)) {
+        if (!uids.isEmpty()) {
             expungeSelection(
                     session,
                     Selection.newBuilder()

@@ -10,11 +10,9 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Placed;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.TransferMessages;
-import org.mailrewind.imap.legacy.UnstagedTransfers;
 import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.CommandReader;
-import org.mailrewind.model.FeatureLevel;
 
 /** COPY and MOVE (RFC 6851), with COPYUID (RFC 4315). */
 record TransferCommand(MessageSet messages, String destination, boolean move) implements Command {
@@ -48,7 +46,7 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         UidSet uids = UidSet.fromProto(selection.getUids());
         Placed placed;
         try {
-            placed = needsStage(session, uids)
+            placed = needsStage(uids)
                     ? new AtomicCopy(session.getMailbox(), selection, destination).copyMessages()
                     : transferPages(session, selection, uids);
         } catch (RefusedException e) {
@@ -85,19 +83,13 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         return "Done";
     }
 
-    private boolean needsStage(Session session, UidSet uids) {
-        return !move && uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT && isAtLevel4(session);
-    }
-
-    private static boolean isAtLevel4(Session session) {
-        return session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4);
+    private boolean needsStage(UidSet uids) {
+        return !move && uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT;
     }
 
     private Placed transferPages(Session session, Selection selection, UidSet uids) {
         TransferMessages.Builder transfer = TransferMessages.newBuilder().setDestination(destination);
-        if (!move) {
-            UnstagedTransfers.checkCopyFitsOnePage(uids);
-        } else if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
+        if (uids.size() > MailboxClient.MIN_PAGE_MESSAGE_COUNT) {
             session.getMailbox().readBeforeWrite(() -> prepareLaterPages(session, uids, selection.getRequireAll()));
         }
         Placed.Builder placed = Placed.newBuilder();
@@ -113,9 +105,8 @@ record TransferCommand(MessageSet messages, String destination, boolean move) im
         SelectedFolder folder = session.getSelectedFolder();
         session.getMailbox().poll();
         UidSet absentUids = folder.findAbsentUids(uids);
-        boolean hasRetiredUids = !absentUids.isEmpty() && folder.measureMessages(absentUids, requireAll) > 0;
-        if (!isAtLevel4(session)) {
-            UnstagedTransfers.checkRangeCount(uids, hasRetiredUids);
+        if (!absentUids.isEmpty()) {
+            folder.measureMessages(absentUids, requireAll);
         }
     }
 

@@ -8,7 +8,6 @@ import org.mailrewind.imap.session.SelectedFolder;
 import org.mailrewind.imap.session.Session;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.SequenceSet;
-import org.mailrewind.model.FeatureLevel;
 
 /**
  * Decides which UIDs a write names, and so which retired UIDs the shard forwards (docs/design/undo-rules.md, "Clients that are
@@ -20,8 +19,6 @@ final class WriteSet {
     private final FolderView view;
     private final PendingMoves moves;
     private final MessageSet messages;
-    private final boolean shardGuardsDeletion;
-    private final boolean canListRetiredUids;
 
     /** The UIDs of the command's set that it can name although the view lacks them. A sequence number has none. */
     private final UidSet writtenUids;
@@ -34,9 +31,6 @@ final class WriteSet {
         folder = session.getSelectedFolder();
         view = folder.getView();
         moves = session.getPendingMoves();
-        FeatureLevel level = session.getServices().client().getFeatureLevel();
-        shardGuardsDeletion = level.isAtLeast(FeatureLevel.RELEASE_0_3);
-        canListRetiredUids = level.isAtLeast(FeatureLevel.RELEASE_0_4);
         writtenUids = messages.byUid() || messages.set().hasSavedResult()
                 ? view.resolveAsWritten(messages.set(), messages.byUid())
                 : UidSet.EMPTY;
@@ -72,7 +66,7 @@ final class WriteSet {
      * @throws ImapException if another range spans a retired UID that the client cannot know to be gone
      */
     private UidSet addQueuedUids(UidSet uids) {
-        if (!canListRetiredUids || !messages.byUid()) {
+        if (!messages.byUid()) {
             return uids;
         }
         UidSet closedRanges = FolderView.filterRanges(getUidRanges(), (_, last) -> last < folder.getReceivedUidNext());
@@ -112,12 +106,6 @@ final class WriteSet {
     Selection selectForDeletion() {
         UidSet uids = addMovedUids();
         UidSet copiedUids = findCopiedUids(uids);
-        if (!shardGuardsDeletion) {
-            // A shard below level 3 would delete a retired UID that a COPY's range has missed.
-            UidSet missedUids =
-                    moves.getSpannedUids(view.getFolderId()).intersect(uids).subtract(copiedUids);
-            uids = uids.subtract(folder.findAbsentUids(missedUids));
-        }
         Selection.Builder selection = createSelection(uids);
         return (copiedUids.isEmpty() ? selection : selection.setCopiedUids(copiedUids.toProto())).build();
     }
@@ -135,11 +123,7 @@ final class WriteSet {
 
     /** Records that {@code uids} were copied. Call it before their expunges are reported. */
     void recordCopy(UidSet uids) {
-        moves.addCopy(
-                view.getFolderId(),
-                uids,
-                folder.findAbsentUids(uids),
-                shardGuardsDeletion ? UidSet.EMPTY : writtenUids.between(1, view.getUidNext() - 1));
+        moves.addCopy(view.getFolderId(), uids, folder.findAbsentUids(uids));
     }
 
     /** Records that {@code uids} have left the folder, so that no later range names them. */

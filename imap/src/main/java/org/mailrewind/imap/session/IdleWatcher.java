@@ -59,7 +59,6 @@ public final class IdleWatcher {
         if (watch != null && System.nanoTime() - watchStartNanos >= WATCH_TIMEOUT.toNanos()) {
             session.getWriter().writeLine("* OK Still idling");
         }
-        session.getMailbox().checkLoginBeforeCommand();
         reportChanges();
     }
 
@@ -111,9 +110,6 @@ public final class IdleWatcher {
         long folderId = folder == null || folder.getPending().isFolderDeleted()
                 ? 0
                 : folder.getView().getFolderId();
-        if (folderId == 0 && !session.getMailbox().canWatchLogin()) {
-            return;
-        }
         if (watch != null && !watch.isDone() && watchedFolderId == folderId) {
             return;
         }

@@ -9,26 +9,11 @@ import org.mailrewind.login.Login;
 final class LoginChecks {
     private LoginChecks() {}
 
-    /**
-     * Call it before a command. While the shard enforces no epoch, it throws a BYE if the hash has changed, and fails like
-     * any request if the shard does not answer.
-     */
-    static void checkUnlessEnforced(Login login) {
-        if (login.getEpoch() == 0) {
-            MailboxAccess.awaitResult(login.compareWithAccount());
-            throwIfRevoked(login);
-        }
-    }
-
     /** Throws a BYE if the credentials have changed. An answer after {@code timeout} applies to the next check. */
     static void checkNotRevoked(Login login, Duration timeout) {
         MailboxAccess.awaitResult(login.compareWithAccount()
                 .exceptionally(_ -> null)
                 .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
-        throwIfRevoked(login);
-    }
-
-    private static void throwIfRevoked(Login login) {
         if (login.isRevoked()) {
             throw ImapException.bye(Login.REVOCATION_MESSAGE);
         }

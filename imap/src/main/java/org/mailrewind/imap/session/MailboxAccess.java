@@ -37,7 +37,6 @@ import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.Watch;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.login.Login;
-import org.mailrewind.model.FeatureLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +45,6 @@ import org.slf4j.LoggerFactory;
  * client supplies can reach another mailbox, and it tracks whether the current command may have changed anything.
  */
 public final class MailboxAccess {
-    /** Bounds the delay that an unreachable shard adds to a refusal. */
-    private static final Duration UNENFORCED_CHECK_TIMEOUT = Duration.ofMillis(200);
 
     private static final Logger LOG = LoggerFactory.getLogger(MailboxAccess.class);
     /** Keeps a request far below the size limit of a log entry. A shard handles fewer ranges in one write. */
@@ -87,30 +84,11 @@ public final class MailboxAccess {
         sentRequest = false;
     }
 
-    /** Throws a BYE if the login has been revoked and the shard would not refuse the command's requests for that. */
-    public void checkLoginBeforeCommand() {
-        LoginChecks.checkUnlessEnforced(login);
-    }
-
-    /** Like {@link #checkLoginAfterCommand}, also for a command that failed before its first check. */
-    public void checkLoginAfterFailure() {
-        if (login.getEpoch() == 0) {
-            LoginChecks.checkNotRevoked(login, UNENFORCED_CHECK_TIMEOUT);
-        } else {
-            checkLoginAfterCommand();
-        }
-    }
-
     /** Throws a BYE if the login has been revoked and the command has sent no request that the shard could refuse. */
     public void checkLoginAfterCommand() {
-        if (!sentRequest && login.getEpoch() != 0) {
+        if (!sentRequest) {
             LoginChecks.checkNotRevoked(login, ShardClient.MAILBOX_TIMEOUT);
         }
-    }
-
-    /** Whether the shard accepts a Watch without a folder. */
-    boolean canWatchLogin() {
-        return login.getEpoch() != 0;
     }
 
     /** Whether the current command sent a write that was not refused. If so, it must not end with NO or BAD. */
@@ -177,7 +155,7 @@ public final class MailboxAccess {
 
     public SelectionPages splitSelection(Selection selection) {
         UidAliases aliases = new UidAliases();
-        if (client.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4) && UidAliases.exceedsOneRequest(selection)) {
+        if (UidAliases.exceedsOneRequest(selection)) {
             readBeforeWrite(() -> aliases.readAliases(this, selection));
         }
         return new SelectionPages(selection, aliases);

@@ -3,7 +3,6 @@ package org.mailrewind.imap.session;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.login.Login;
 
@@ -14,16 +13,9 @@ public final class MailboxShares {
     private record Share(int sessionCount, Semaphore searchPermits) {}
 
     /** Sessions with an earlier password count apart, so that they cannot lock the owner out. */
-    private record Key(String address, long epoch, @Nullable String passwordHash) {
-        /** A rehash changes the hash, so that stands for the password only in a session without an epoch. */
+    private record Key(String address, long epoch) {
         static Key of(Login login) {
-            return login.getEpochAtLogin() == 0
-                    ? ofHash(login)
-                    : new Key(login.getAddress(), login.getEpochAtLogin(), null);
-        }
-
-        static Key ofHash(Login login) {
-            return new Key(login.getAddress(), 0, login.findPasswordHash());
+            return new Key(login.getAddress(), login.getEpoch());
         }
     }
 
@@ -36,14 +28,12 @@ public final class MailboxShares {
 
     /** Counts a session and returns its mailbox's search permits, or throws NO. */
     Semaphore addSession(Login login) {
-        Share epochlessShare = login.getEpochAtLogin() == 0 ? null : sharesByKey.get(Key.ofHash(login));
-        int availableCount = maxSessionCount - (epochlessShare == null ? 0 : epochlessShare.sessionCount());
         return sharesByKey
                 .compute(Key.of(login), (_, existing) -> {
                     Share share = existing == null
                             ? new Share(0, new Semaphore(MAX_CONCURRENT_SEARCH_COUNT, true))
                             : existing;
-                    if (share.sessionCount() >= availableCount) {
+                    if (share.sessionCount() >= maxSessionCount) {
                         throw ImapException.no("[LIMIT] The mailbox has " + maxSessionCount
                                 + " open sessions; close one and try again");
                     }

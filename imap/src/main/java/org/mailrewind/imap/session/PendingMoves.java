@@ -14,9 +14,6 @@ import org.mailrewind.client.UidSet;
 public final class PendingMoves {
     private static final int MAX_FOLDER_COUNT = 64;
 
-    /** More ranges are replaced by one that covers them. */
-    private static final int MAX_SPANNED_RANGE_COUNT = 256;
-
     /** A deletion that comes later than this after the folder's last COPY is no part of a move. */
     private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -25,9 +22,6 @@ public final class PendingMoves {
 
         /** Those that had left the folder before their COPY, which shows that the client is behind the cutover. */
         final UidBitmap forwardedUids = new UidBitmap();
-
-        /** All that the sets of the COPY commands included, whether or not it existed. */
-        UidSet spannedUids = UidSet.EMPTY;
 
         long lastCopyNanos;
     }
@@ -40,11 +34,6 @@ public final class PendingMoves {
         return copies == null ? UidSet.EMPTY : copies.uids.intersect(candidates);
     }
 
-    public UidSet getSpannedUids(long folderId) {
-        Copies copies = findCopies(folderId);
-        return copies == null ? UidSet.EMPTY : copies.spannedUids;
-    }
-
     /** Returns whether an unfinished move has copied a UID that had left the folder. */
     public boolean hasForwardedCopy(long folderId) {
         Copies copies = findCopies(folderId);
@@ -52,7 +41,7 @@ public final class PendingMoves {
     }
 
     /** Records a COPY that has succeeded. Beyond {@code MAX_FOLDER_COUNT}, the oldest folder is dropped. */
-    public void addCopy(long folderId, UidSet uids, UidSet forwardedUids, UidSet spannedUids) {
+    public void addCopy(long folderId, UidSet uids, UidSet forwardedUids) {
         Copies copies = findCopies(folderId);
         if (copies == null) {
             copies = new Copies();
@@ -60,10 +49,6 @@ public final class PendingMoves {
         copies.uids.addAll(uids);
         copies.uids.compact();
         copies.forwardedUids.addAll(forwardedUids);
-        UidSet spanned = copies.spannedUids.union(spannedUids);
-        copies.spannedUids = spanned.getRangeCount() <= MAX_SPANNED_RANGE_COUNT
-                ? spanned
-                : UidSet.ofRange(spanned.getFirst(0), spanned.getLast(spanned.getRangeCount() - 1));
         copies.lastCopyNanos = System.nanoTime();
         copiesByFolderId.putLast(folderId, copies);
         if (copiesByFolderId.size() > MAX_FOLDER_COUNT) {
@@ -76,7 +61,7 @@ public final class PendingMoves {
         if (copies != null) {
             copies.uids.removeAll(uids);
             copies.forwardedUids.removeAll(uids);
-            if (copies.uids.isEmpty() && copies.spannedUids.isEmpty()) {
+            if (copies.uids.isEmpty()) {
                 copiesByFolderId.remove(folderId);
             }
         }

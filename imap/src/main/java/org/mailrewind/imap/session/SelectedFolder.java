@@ -30,7 +30,6 @@ import org.mailrewind.client.proto.UidRanges;
 import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
-import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.ShownLevel;
@@ -209,8 +208,7 @@ public final class SelectedFolder {
      * @return the UIDs that need no further write
      */
     public UidSet confirmSeen(UidSet uids) {
-        if (uids.size() < MIN_CONFIRM_SEEN_MESSAGE_COUNT
-                || !session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
+        if (uids.size() < MIN_CONFIRM_SEEN_MESSAGE_COUNT) {
             return UidSet.EMPTY;
         }
         UidSet unselectedUids = view.intersect(UidSet.ALL.subtract(uids));
@@ -404,23 +402,15 @@ public final class SelectedFolder {
      */
     public long measureMessages(UidSet uids, boolean requireAll) {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
-        if (session.getServices().client().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_2)) {
-            Selection.Builder selection =
-                    Selection.newBuilder().setFolderId(view.getFolderId()).setRequireAll(requireAll);
-            readPages(
-                    uids,
-                    batch -> MailboxRequest.newBuilder().setMeasureMessages(selection.setUids(batch)),
-                    (response, rest) -> {
-                        sizes.accept(response.getSizeBytes());
-                        return rest;
-                    });
-        } else {
-            // A leader of release 0.1.0 reports only the messages that are still in the folder.
-            fetchPages(
-                    FetchMessages.newBuilder(),
-                    uids,
-                    (page, _) -> page.forEach(message -> sizes.accept(message.getSizeBytes())));
-        }
+        Selection.Builder selection =
+                Selection.newBuilder().setFolderId(view.getFolderId()).setRequireAll(requireAll);
+        readPages(
+                uids,
+                batch -> MailboxRequest.newBuilder().setMeasureMessages(selection.setUids(batch)),
+                (response, rest) -> {
+                    sizes.accept(response.getSizeBytes());
+                    return rest;
+                });
         return sizes.getSum();
     }
 

@@ -1,15 +1,10 @@
 package org.mailrewind.imap.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,107 +13,59 @@ import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.MailboxResponse;
 import org.mailrewind.login.Login;
 import org.mailrewind.model.Address;
-import org.mailrewind.security.LoginVerifier;
-import org.mailrewind.security.PasswordHashes;
 
-/** A session that logged in during an upgrade, when its shard had no login epoch. */
+/** A session whose shard may have logged nothing since the first feature level, and so reports no login epoch. */
 class LoginTest {
     private final Account.Builder account =
             Account.newBuilder().setAddress("ann@example.com").setPasswordHash("old");
-    private final Login login = Login.readCurrent(
-                    _ -> CompletableFuture.completedFuture(
-                            MailboxResponse.newBuilder().setAccount(account).build()),
-                    new Address(account.getAddress()))
-            .join();
+
+    @Test
+    void missingEpochIsTheInitialOne() {
+        assertThat(readLogin().getEpoch()).isOne();
+    }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1})
-    void changedHashEndsTheSessionBeforeAndAfterTheUpgrade(long shardEpoch) {
-        account.setPasswordHash("new").setLoginEpoch(shardEpoch);
-        assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(login))
+    @CsvSource({"0,2,new", "1,2,new", "0,0,''", "1,0,''"})
+    void changedPasswordOrDeletionEndsTheSession(long firstEpoch, long laterEpoch, String laterHash) {
+        account.setLoginEpoch(firstEpoch);
+        Login login = readLogin();
+
+        account.setLoginEpoch(laterEpoch).setPasswordHash(laterHash);
+
+        assertThatThrownBy(() -> LoginChecks.checkNotRevoked(login, Duration.ofMinutes(1)))
                 .hasMessageStartingWith("The password has changed");
     }
 
-    @Test
-    void sessionWithTheCurrentHashAdoptsTheEpoch() {
-        account.setLoginEpoch(3);
-        LoginChecks.checkUnlessEnforced(login);
-        assertThat(login.getEpoch()).isEqualTo(3);
-    }
-
     @ParameterizedTest
-    @CsvSource({"secret,1,true", "other,1,false", "secret,0,false", "secret,2,false"})
-    void onlyARehashKeepsTheSession(String newPassword, long shardEpoch, boolean isRehash) {
-        account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
-        Login weakLogin = Login.readCurrent(
-                        _ -> CompletableFuture.completedFuture(
-                                MailboxResponse.newBuilder().setAccount(account).build()),
-                        new Address(account.getAddress()))
-                .join();
-        try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
-            weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
-            account.setPasswordHash(PasswordHashes.hashPassword(newPassword)).setLoginEpoch(shardEpoch);
+    @ValueSource(longs = {0, 1})
+    void rehashKeepsTheSession(long firstEpoch) {
+        account.setLoginEpoch(firstEpoch);
+        Login login = readLogin();
 
-            if (isRehash) {
-                LoginChecks.checkUnlessEnforced(weakLogin);
-                assertThat(weakLogin.getEpoch()).isEqualTo(shardEpoch);
-            } else {
-                assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(weakLogin))
-                        .hasMessageStartingWith("The password has changed");
-            }
-        }
-    }
+        account.setLoginEpoch(1).setPasswordHash("rehashed");
+        LoginChecks.checkNotRevoked(login, Duration.ofMinutes(1));
 
-    @Test
-    void wrappedHashKeepsTheSession() {
-        account.setPasswordHash("{SHA}" + DigestUtils.sha1Hex("secret"));
-        Login weakLogin = Login.readCurrent(
-                        _ -> CompletableFuture.completedFuture(
-                                MailboxResponse.newBuilder().setAccount(account).build()),
-                        new Address(account.getAddress()))
-                .join();
-        try (LoginVerifier verifier = new LoginVerifier(1, new SimpleMeterRegistry())) {
-            weakLogin.upgradeWeakHash(verifier, "secret".getBytes(UTF_8));
-            account.setPasswordHash(PasswordHashes.wrapIfWeak(account.getPasswordHash()))
-                    .setLoginEpoch(1);
-
-            LoginChecks.checkUnlessEnforced(weakLogin);
-
-            assertThat(weakLogin.getEpoch()).isOne();
-        }
+        assertThat(login.isRevoked()).isFalse();
     }
 
     @ParameterizedTest
     @CsvSource({"1,rehashed", "0,old"})
     void sessionsShareALimitUntilThePasswordChanges(long firstEpoch, String laterHash) {
-        Supplier<Login> readLogin = () -> Login.readCurrent(
+        MailboxShares shares = new MailboxShares(1);
+        account.setLoginEpoch(firstEpoch);
+        shares.addSession(readLogin());
+
+        account.setLoginEpoch(1).setPasswordHash(laterHash);
+        assertThatThrownBy(() -> shares.addSession(readLogin())).hasMessageContaining("[LIMIT]");
+        account.setLoginEpoch(2).setPasswordHash("new");
+        assertThat(shares.addSession(readLogin())).isNotNull();
+    }
+
+    private Login readLogin() {
+        return Login.readCurrent(
                         _ -> CompletableFuture.completedFuture(
                                 MailboxResponse.newBuilder().setAccount(account).build()),
                         new Address(account.getAddress()))
                 .join();
-        MailboxShares shares = new MailboxShares(1);
-        account.setLoginEpoch(firstEpoch);
-        shares.addSession(readLogin.get());
-
-        account.setLoginEpoch(1).setPasswordHash(laterHash);
-        assertThatThrownBy(() -> shares.addSession(readLogin.get())).hasMessageContaining("[LIMIT]");
-        account.setLoginEpoch(2).setPasswordHash("new");
-        assertThat(shares.addSession(readLogin.get())).isNotNull();
-    }
-
-    @Test
-    void slowShardDoesNotLetARevokedSessionRunACommand() {
-        Executor delayed = CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS);
-        Login slow = Login.readCurrent(
-                        _ -> CompletableFuture.supplyAsync(
-                                () -> MailboxResponse.newBuilder()
-                                        .setAccount(account)
-                                        .build(),
-                                delayed),
-                        new Address(account.getAddress()))
-                .join();
-        account.setPasswordHash("new");
-        assertThatThrownBy(() -> LoginChecks.checkUnlessEnforced(slow))
-                .hasMessageStartingWith("The password has changed");
     }
 }

@@ -90,7 +90,6 @@ public final class Elector {
     /** Retires this elector if a peer has seen a later state of its replica. */
     private final Consumer<WitnessedState> revertCheck;
 
-    private final EmptiedPeers emptiedPeers;
     private final LeaderDetector detector;
     /** Peers that addressed this group; an empty or outdated replica learns the voters from them. */
     private final Set<NodeAddress> contacts = new LinkedHashSet<>();
@@ -127,7 +126,6 @@ public final class Elector {
         this.revertCheck = revertCheck;
         this.continuity = continuity;
         this.historyGuard = historyGuard;
-        this.emptiedPeers = new EmptiedPeers(context.address());
         this.detector =
                 new LeaderDetector(context.electionTimeouts(), System::nanoTime, this::runAfter, this::onLeaderLoss);
         this.storageState = storageState;
@@ -180,11 +178,11 @@ public final class Elector {
         return context.witnessedCommits().findObstacle(node.getGroupId(), fence, own);
     }
 
-    /** Returns why the fence stays, or no pre-vote counts, although no voter is missing, in words for an operator. */
+    /** Returns why the fence stays although no voter is missing, in words for an operator. */
     public Optional<String> findFenceObstacle() {
         RecoveryFence current = fence;
         if (current.lifted()) {
-            return findEmptiedPeersObstacle();
+            return Optional.empty();
         }
         ReplicaReport own = createOwnReport();
         List<NodeAddress> awaited = current.listAwaitedVoters(own);
@@ -213,14 +211,6 @@ public final class Elector {
         return "the voters " + voters + " have all lost their data or were restored from copies, and"
                 + " may have held acknowledged writes that no other replica has; put one of their original disks"
                 + " back, run `disk mark-moved` if they were only moved, or see `cluster force-recover`";
-    }
-
-    private synchronized Optional<String> findEmptiedPeersObstacle() {
-        List<NodeAddress> emptied =
-                emptiedPeers.listEmptiedVoters(node.getMembership().listAllVoters());
-        return emptied.size() > 1 && storageState.get().committedEntry().index() > 0
-                ? Optional.of(describeEmptiedVoters(emptied))
-                : Optional.empty();
     }
 
     /** Stops campaigning for good, because the replica is about to stop. */
@@ -448,7 +438,6 @@ public final class Elector {
                     response.getStoredIndexes(), context.address().toString(), response.getTerm()));
             highestTerm = Math.max(highestTerm, response.getTerm());
             ReplicaReport report = parseReport(response);
-            emptiedPeers.recordResponse(peer, response);
             if (!fence.lifted() && continuity.revokeIfContradicted(context.address(), response)) {
                 fence = fence.withoutContinuity();
             }
@@ -457,10 +446,7 @@ public final class Elector {
                 // Typically the deferred follower, which would not get this replica's vote.
                 precedingVoters.remove(peer);
             }
-            if (response.getWouldVote()
-                    && (storageState.get().committedEntry().index() == 0
-                            || emptiedPeers.allowsVoteOf(
-                                    peer, node.getMembership().listAllVoters()))) {
+            if (response.getWouldVote()) {
                 grantTicks.put(peer, tick);
             } else if (getRemoteLeader() == null && tick < rapidProbingEndTick) {
                 runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
@@ -476,29 +462,11 @@ public final class Elector {
                 response.getVotersList().stream().map(NodeAddress::parse).toList(),
                 response.getIncomplete(),
                 new LogPosition(response.getDiscardedTerm(), response.getDiscardedIndex()),
-                parseCommittedEntry(response),
-                hasStartedEmpty(response),
+                new LogPosition(response.getCommittedTerm(), response.getCommittedIndex()),
+                response.getStartedEmpty(),
                 response.getHostsList().stream().map(NodeAddress::parse).toList(),
                 response.getUnfenced(),
                 StoredIndexes.parseIndexes(response.getStoredIndexes()));
-    }
-
-    /** Release 0.2.0 sends no {@code committed_index}, so index 1 counts as committed unless the peer started empty. */
-    private static LogPosition parseCommittedEntry(ProbeResponse response) {
-        return isEarlierRelease(response) && !hasStartedEmpty(response) && response.getLastLogIndex() > 0
-                ? new LogPosition(0, 1)
-                : new LogPosition(response.getCommittedTerm(), response.getCommittedIndex());
-    }
-
-    /** Release 0.2.0 sends none of {@code started_empty}, {@code hosts} and {@code stored_indexes}. */
-    static boolean isEarlierRelease(ProbeResponse response) {
-        return response.getHostsCount() == 0 && !response.hasStoredIndexes();
-    }
-
-    public static boolean hasStartedEmpty(ProbeResponse response) {
-        return isEarlierRelease(response)
-                ? response.getDiscardedIndex() == 0 && (response.getIncomplete() || response.getLastLogIndex() == 0)
-                : response.getStartedEmpty();
     }
 
     /** Returns whether {@code response} describes this replica's history. */

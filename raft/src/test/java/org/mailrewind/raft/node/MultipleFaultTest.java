@@ -1,6 +1,5 @@
 package org.mailrewind.raft.node;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.raft.node.RecoveryTest.assertNoLeader;
@@ -15,8 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.RaftException;
-import org.mailrewind.raft.election.Elector;
 import org.mailrewind.raft.jraft.LibraryProtocol;
 import org.mailrewind.raft.node.TestCluster.Node;
 import org.mailrewind.raft.proto.ProbeRequest;
@@ -35,7 +31,6 @@ import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.raft.wal.WalEntry;
 import org.mailrewind.raft.wal.WriteAheadLog;
 import org.mailrewind.rpc.RpcClient;
-import org.mailrewind.rpc.RpcServer;
 
 /** Two or three faults at once, and the operator's ways out of them. */
 class MultipleFaultTest {
@@ -308,64 +303,6 @@ class MultipleFaultTest {
         first.raft.keepDiscardedState(TestCluster.GROUP, state);
 
         assertThat(state.keptValues).containsExactly("old", "logged");
-    }
-
-    @Test
-    void emptyLogOfAnEarlierReleaseCountsAsAnEmptyStart() {
-        ProbeResponse.Builder response =
-                ProbeResponse.newBuilder().setRunning(true).setIncomplete(true);
-        assertThat(Elector.hasStartedEmpty(response.build())).isTrue();
-        assertThat(Elector.hasStartedEmpty(response.setLastLogIndex(3).build()))
-                .as("after a partial catch-up")
-                .isTrue();
-        assertThat(Elector.hasStartedEmpty(response.setDiscardedIndex(5).build()))
-                .isFalse();
-    }
-
-    @Test
-    void nonEmptyLogOfAnEarlierReleaseImpliesACommittedEntry() {
-        ProbeResponse.Builder response = ProbeResponse.newBuilder().setRunning(true);
-        assertThat(Elector.parseReport(response.build()).committedEntry().index())
-                .as("in a new group")
-                .isZero();
-        response.setLastLogTerm(2).setLastLogIndex(30);
-        assertThat(Elector.parseReport(response.build()).committedEntry().index())
-                .isOne();
-    }
-
-    @Test
-    void unfencedReplicaIgnoresThePreVotesOfTwoEmptiedPeersOfAnEarlierRelease() throws IOException {
-        startCluster(TestCluster.NO_DEMOTION);
-        cluster.network.isolate(third.address);
-        first.kill();
-        second.kill();
-        waitUntil("the loss of the leader", () -> third.group.getLeader().isEmpty());
-        long term = third.group.getTerm();
-        ProbeResponse emptied = ProbeResponse.newBuilder()
-                .setRunning(true)
-                .setIncomplete(true)
-                .setWouldVote(true)
-                .build();
-        AtomicReference<ProbeResponse> secondResponse = new AtomicReference<>(emptied);
-        AtomicInteger probeCount = new AtomicInteger();
-        try (RpcServer firstServer = cluster.network.newServer(first.address);
-                RpcServer secondServer = cluster.network.newServer(second.address)) {
-            firstServer.register(LibraryProtocol.PROBE, _ -> completedFuture(emptied));
-            secondServer.register(LibraryProtocol.PROBE, _ -> {
-                probeCount.incrementAndGet();
-                return completedFuture(secondResponse.get());
-            });
-            cluster.network.heal();
-            waitUntil("repeated probes", () -> probeCount.get() > 15);
-            assertThat(third.group.getTerm()).isEqualTo(term);
-            waitForFailure(third, "have all lost their data");
-
-            secondResponse.set(ProbeResponse.newBuilder()
-                    .setRunning(true)
-                    .setLastLogIndex(1)
-                    .build());
-            waitUntil("a campaign", () -> third.group.getTerm() > term);
-        }
     }
 
     @Test

@@ -8,19 +8,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.mailrewind.bench.cluster.CommandLineClient;
 import org.mailrewind.bench.cluster.CommandResult;
 import org.mailrewind.systemtests.fixture.PreviousRelease;
 import org.mailrewind.systemtests.fixture.TestCluster;
 
 /** What operators may not start while two releases run. */
 class MixedReleaseIT {
-    @ParameterizedTest
-    @EnumSource
-    void commandsThatNeedTheNewLevelDoNotReachAnOldNode(PreviousRelease release) throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(release, "--frontends", "1", "--shards", "1")) {
+    @Test
+    void commandsThatNeedTheNewLevelDoNotReachAnOldNode() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_4, "--frontends", "1", "--shards", "1")) {
             String address = cluster.createMailbox();
             String incident = cluster.setFilter("discard;");
             cluster.useCurrentRelease();
@@ -40,48 +37,11 @@ class MixedReleaseIT {
             checkRefused(cluster, "undo", "undo", "rewind", "--to", incident);
             checkRefused(cluster, "import", "mailbox", "import", address, "--maildir", maildir.toString());
             checkRefused(cluster, "purge", "mailbox", "purge", "--folder", "INBOX", "--older-than", "0s");
+            checkRefused(cluster, "restore", "mailbox", "restore", address);
+            checkRefused(cluster, "commit", "undo", "commit");
+            checkRefused(cluster, "backup init", "backup", "init");
 
             assertThat(cluster.run("undo", "list").required("undos")).isEmpty();
-        }
-    }
-
-    @Test
-    void repairOfAnOpenUndoCannotUseALaterSieveExtension() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(
-                PreviousRelease.RELEASE_0_1, "--storage-nodes", "1", "--frontends", "1", "--shards", "1")) {
-            cluster.run("undo", "rewind", "--to", cluster.setFilter("discard;"));
-            cluster.useCurrentRelease();
-            cluster.run("cluster", "restart", "storage1");
-            String script = cluster.writeFile("require \"regex\"; if header :regex \"Subject\" \"^spam\" { discard; }");
-
-            CommandResult refusal = cluster.execute("undo", "repair", "--filter", script);
-
-            assertThat(refusal.exitStatus()).isEqualTo(1);
-            assertThat(refusal.stderr()).contains("finish the upgrade first");
-            cluster.run("undo", "repair", "--filter", cluster.writeFile("keep;"));
-        }
-    }
-
-    /** Release 0.3.0 halts on a user's script, fails to apply a network, and cannot list a later phrase. */
-    @Test
-    void changesOfAnOpenUndoStayWithinWhatRelease03Knows() throws Exception {
-        try (TestCluster cluster =
-                TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_3, "--frontends", "1", "--shards", "1")) {
-            String address = cluster.createMailbox();
-            cluster.run("undo", "rewind", "--to", cluster.setFilter("discard;"), "--mailbox", address);
-            CommandLineClient previousRelease = cluster.getCommandLine();
-            cluster.useCurrentRelease();
-            cluster.run("cluster", "restart", "storage1", "storage2", "storage3");
-            String script = cluster.writeFile("keep;");
-
-            checkRefused(cluster, "repair of a user's script", "undo", "repair", "--user-filter", script);
-            checkRefused(cluster, "cancellation of a network", "undo", "repair", "--cancel-client", "192.0.2.0/24");
-            checkRefused(cluster, "use of the phrase forward_to", "notice", "set", "--phrase", "forward_to=An");
-            cluster.run("undo", "repair", "--cancel-client", "192.0.2.1/32");
-            cluster.run("notice", "set", "--phrase", "sent_by=Von");
-
-            previousRelease.run("cluster", "restart", "storage1");
-            assertThat(previousRelease.run("notice", "list").toString()).contains("Von");
         }
     }
 

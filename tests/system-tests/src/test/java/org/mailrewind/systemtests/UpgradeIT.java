@@ -6,18 +6,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import jakarta.mail.Flags;
 import jakarta.mail.MessagingException;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,6 +62,9 @@ class UpgradeIT {
                     .filteredOn(MailClient.Summary::notice)
                     .hasSize(2);
             List<String> inboxBefore = fetchInbox(cluster, address);
+            if (release != PreviousRelease.RELEASE_0_4) {
+                checkRollingUpgradeIsRefused(cluster, release);
+            }
 
             cluster.killAndUpgrade();
 
@@ -84,9 +85,9 @@ class UpgradeIT {
         }
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend(PreviousRelease release) throws Exception {
+    @Test
+    void rollingUpgradeRefusesNoMailAndEndsWithTheLastFrontend() throws Exception {
+        PreviousRelease release = PreviousRelease.RELEASE_0_4;
         try (TestCluster cluster = TestCluster.startPreviousRelease(release, SHAPE)) {
             CommandLineClient previousRelease = cluster.getCommandLine();
             List<String> addresses = cluster.createMailboxes(8);
@@ -103,13 +104,9 @@ class UpgradeIT {
             CommandResult refusal = cluster.execute("--retry-timeout", "1s", "undo", "rewind", "--to", incident);
             assertThat(refusal.exitStatus()).isEqualTo(1);
             assertThat(refusal.stderr()).contains("no undo can start until the cluster's upgrade has finished");
-            assertThat(postRegexFilter(cluster)).isEqualTo(release.getFeatureLevel() >= 3 ? 200 : 409);
 
             cluster.run("cluster", "restart", "frontend1");
             cluster.waitUntilUpgraded();
-            if (release == PreviousRelease.RELEASE_0_2) {
-                assertThat(postRegexFilter(cluster)).as("the stored refusal").isEqualTo(409);
-            }
             cluster.runUndo(incident, GOOD_FILTER);
             for (String address : addresses) {
                 try (MailClient client = cluster.login(address)) {
@@ -125,7 +122,7 @@ class UpgradeIT {
 
     @Test
     void undoOfThePreviousReleaseCommitsOnlyAfterTheRiseAndAnotherReplay() throws Exception {
-        try (TestCluster cluster = TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_1, SHAPE)) {
+        try (TestCluster cluster = TestCluster.startPreviousRelease(PreviousRelease.RELEASE_0_4, SHAPE)) {
             String small = cluster.createMailbox();
             String large = cluster.createMailbox();
             String incident = cluster.setFilter("require \"imap4flags\"; addflag \"$Wrong\"; keep;");
@@ -154,6 +151,33 @@ class UpgradeIT {
             assertThat(isRepaired(cluster, large)).isTrue();
             cluster.run("undo", "verify");
         }
+    }
+
+    /** Leaves storage3 stopped, with the log entries that it had not applied. */
+    private static void checkRollingUpgradeIsRefused(TestCluster cluster, PreviousRelease release) throws IOException {
+        cluster.useCurrentRelease();
+        assertThat(cluster.execute("mailbox", "list").stderr())
+                .as("%s", release)
+                .contains("use the command line of its own release");
+
+        cluster.killNode("storage3");
+        Path dataDirectory = cluster.getCommandLine().getCluster().resolve("data/storage3");
+        Map<Path, FileTime> timesBefore = readModificationTimes(dataDirectory);
+
+        assertThat(cluster.execute("cluster", "start-node", "storage3").stderr())
+                .contains("storage3 exited with status 1", "cannot upgrade to this release one node at a time");
+        assertThat(readModificationTimes(dataDirectory)).isEqualTo(timesBefore);
+    }
+
+    private static Map<Path, FileTime> readModificationTimes(Path directory) throws IOException {
+        Map<Path, FileTime> times = new HashMap<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.filter(path -> Files.isRegularFile(path) && !path.endsWith("node.lock"))
+                    .toList()) {
+                times.put(path, Files.getLastModifiedTime(path));
+            }
+        }
+        return times;
     }
 
     private static boolean isRepaired(TestCluster cluster, String address) throws IOException {
@@ -230,27 +254,6 @@ class UpgradeIT {
         try (Transcript session = cluster.openImap(address)) {
             session.runImap("EXAMINE INBOX (CONDSTORE)");
             return session.runImap("UID FETCH 1:* (MODSEQ INTERNALDATE BODY.PEEK[])");
-        }
-    }
-
-    /** Uses the same idempotency key in every call, and returns the HTTP status. */
-    private static int postRegexFilter(TestCluster cluster) throws Exception {
-        int port = cluster.getStatus().getNode("storage1").getAddress("admin").getPort();
-        String token = Files.readString(cluster.getCommandLine().getCluster().resolve("admin.token"));
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/api/v1/filters"))
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        "{\"source\": \"require \\\"regex\\\"; if header :regex \\\"To\\\" \\\"a\\\" { keep; }\"}"))
-                .headers(
-                        "Authorization",
-                        "Bearer " + token.strip(),
-                        "Content-Type",
-                        "application/json",
-                        "Idempotency-Key",
-                        "regex")
-                .build();
-        try (HttpClient client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
         }
     }
 }
