@@ -89,14 +89,14 @@ public final class BackupService implements AutoCloseable {
                 : ClusterBackup.selectBackup(options.store(), id);
     }
 
-    /** Damaged blocks of this cluster's own backup are repaired afterwards. */
+    /** Damaged blocks and log batches of this cluster's own backup are replaced afterwards. */
     public Verification.Result verifyBackup(ClusterBackup backup, LongConsumer progress) {
         return Verification.verifyBackup(
                 backup,
-                (group, blockId) -> {
+                (group, objectId) -> {
                     if (backup.id().equals(agent.getTopology().getInstallationId())) {
                         // The store of `backup` only reads.
-                        new GroupBackup(options.store(), backup.id(), group.groupId()).putDamageMarker(blockId);
+                        new GroupBackup(options.store(), backup.id(), group.groupId()).putDamageMarker(objectId);
                     }
                 },
                 progress);

@@ -201,14 +201,20 @@ public record ClusterBackup(EncryptedStore store, String id) {
      */
     public List<TimeRange> listRestorableRanges(LongSupplier maxTimeMs) {
         return listGroups().stream()
-                .gather(Gatherers.mapConcurrent(READ_CONCURRENCY, group -> listGroupRanges(group, maxTimeMs)))
+                .gather(Gatherers.mapConcurrent(
+                        READ_CONCURRENCY, group -> selectRanges(getGroup(group).readAuditedCatalog(), maxTimeMs)))
                 .reduce(TimeRange::intersectRanges)
                 .orElseThrow();
     }
 
-    /** The latest run decides the end, even if the clocks were further ahead in an earlier one. */
+    /** Returns the instants that the runs of {@code group} claim, which can begin with deleted ones. */
     public List<TimeRange> listGroupRanges(int group, LongSupplier maxTimeMs) {
-        List<TimeRange> ranges = getGroup(group).readCatalog().listRestorableRanges();
+        return selectRanges(getGroup(group).readCatalog(), maxTimeMs);
+    }
+
+    /** The latest run decides the end, even if the clocks were further ahead in an earlier one. */
+    private static List<TimeRange> selectRanges(RunCatalog catalog, LongSupplier maxTimeMs) {
+        List<TimeRange> ranges = catalog.listRestorableRanges();
         return ranges.isEmpty() || ranges.getLast().endMs() > maxTimeMs.getAsLong()
                 ? List.of()
                 : TimeRange.intersectRanges(

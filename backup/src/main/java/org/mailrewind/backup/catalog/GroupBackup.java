@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -27,12 +28,33 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     private static final Pattern MANIFEST_ID = Pattern.compile(RUN_ID_REGEX + "-\\d{16}(\\.[0-9a-f]{8})?");
     private static final Pattern BLOCK_ID = Pattern.compile("[0-9a-f]{40}(-\\d{1,16})?");
     private static final Pattern LOG_NAME = Pattern.compile("\\d{16}-\\d{16}");
+    private static final Pattern LOG_BATCH_ID = Pattern.compile(RUN_ID_REGEX + "_" + LOG_NAME.pattern());
+
+    /**
+     * The objects that have a damage marker. One may have been replaced or deleted since.
+     *
+     * @param rangesByRunId those of log batches
+     */
+    public record DamageMarkers(Set<String> blockIds, Map<String, Set<LogRange>> rangesByRunId) {
+        public Set<LogRange> getRanges(String runId) {
+            return rangesByRunId.getOrDefault(runId, Set.of());
+        }
+    }
 
     /** The indexes that a {@link LogBatch} covers. Those of two leaders can overlap. */
     public record LogRange(long firstIndex, long lastIndex) {}
 
     public RunCatalog readCatalog() {
         return RunCatalog.readCatalog(this);
+    }
+
+    /** Also marks the checkpoints without a manifest. A leader audits only its own run, and may prune without a new version. */
+    RunCatalog readAuditedCatalog() {
+        RunCatalog catalog = readCatalog();
+        Set<String> manifestIds = Set.copyOf(listManifestIds());
+        // A store may list new objects with a delay.
+        return catalog.markIncomplete(
+                id -> !manifestIds.contains(id) && findManifest(id).isEmpty());
     }
 
     List<RunVersion> listRunVersions() {
@@ -156,32 +178,50 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     public Set<String> listBlockIds() {
-        return listBlockIds("blocks");
-    }
-
-    private Set<String> listBlockIds(String directory) {
-        return store.listObjects(resolveName(directory), "")
+        return store.listObjects(resolveName("blocks"), "")
                 .filter(BLOCK_ID.asMatchPredicate())
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the blocks that have a damage marker. One may have been replaced or deleted since. */
-    public Set<String> listDamagedBlockIds() {
-        return listBlockIds("damaged");
+    public DamageMarkers listDamageMarkers() {
+        List<String> ids = store.listObjects(resolveName("damaged"), "").toList();
+        return new DamageMarkers(
+                ids.stream().filter(BLOCK_ID.asMatchPredicate()).collect(Collectors.toSet()),
+                ids.stream()
+                        .filter(LOG_BATCH_ID.asMatchPredicate())
+                        .map(id -> id.split("_", 2))
+                        .collect(Collectors.groupingBy(
+                                parts -> parts[0],
+                                Collectors.mapping(parts -> parseLogRange(parts[1]), Collectors.toSet()))));
     }
 
-    public void putDamageMarker(String blockId) {
-        store.putObject(resolveName("damaged", blockId), new byte[0]);
+    /** Returns the id by which a damage marker names a log batch. */
+    public static String formatLogBatchId(String runId, LogRange range) {
+        return runId + "_" + formatLogRange(range);
     }
 
-    public void deleteDamageMarker(String blockId) {
-        store.deleteObject(resolveName("damaged", blockId));
+    /** {@code objectId} is that of a block or a log batch. */
+    public void putDamageMarker(String objectId) {
+        store.putObject(resolveName("damaged", objectId), new byte[0]);
+    }
+
+    public void deleteDamageMarker(String objectId) {
+        store.deleteObject(resolveName("damaged", objectId));
     }
 
     /** Reads the block, and returns whether it exists but is unreadable. */
     public boolean isBlockDamaged(String id) {
+        return isObjectDamaged(resolveName("blocks", id));
+    }
+
+    /** Like {@link #isBlockDamaged}. */
+    boolean isLogBatchDamaged(String runId, LogRange range) {
+        return isObjectDamaged(getLogName(runId, range));
+    }
+
+    private boolean isObjectDamaged(String name) {
         try {
-            store.findObject(resolveName("blocks", id));
+            store.findObject(name);
             return false;
         } catch (BackupException.DamagedException _) {
             return true;
@@ -221,8 +261,16 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     public Stream<LogRange> listLogRanges(String runId, long index) {
         return store.listObjects(resolveName("log", runId), formatNumber(index + 1))
                 .filter(LOG_NAME.asMatchPredicate())
-                .map(name -> name.split("-", 2))
-                .map(numbers -> new LogRange(Long.parseLong(numbers[1]), Long.parseLong(numbers[0])));
+                .map(GroupBackup::parseLogRange);
+    }
+
+    private static LogRange parseLogRange(String name) {
+        String[] numbers = name.split("-", 2);
+        return new LogRange(Long.parseLong(numbers[1]), Long.parseLong(numbers[0]));
+    }
+
+    private static String formatLogRange(LogRange range) {
+        return formatNumber(range.lastIndex()) + "-" + formatNumber(range.firstIndex());
     }
 
     public LogBatch readLogBatch(String runId, LogRange range) {
@@ -239,7 +287,7 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     private String getLogName(String runId, LogRange range) {
-        return resolveName("log", runId, formatNumber(range.lastIndex()) + "-" + formatNumber(range.firstIndex()));
+        return resolveName("log", runId, formatLogRange(range));
     }
 
     /** The results sort like the numbers. */

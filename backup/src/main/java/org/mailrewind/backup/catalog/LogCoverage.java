@@ -14,9 +14,16 @@ import org.mailrewind.backup.store.BackupException;
 public final class LogCoverage {
     private LogCoverage() {}
 
-    /** Returns ranges that cover {@code run} after {@code index}, in order. A hole yields a range that has no object. */
+    /**
+     * Returns the stored ranges of {@code run} after {@code index}, also those that only stand in for a damaged one. A hole yields a
+     * range that has no object.
+     */
     public static List<LogRange> listRanges(GroupBackup group, Run run, long index) {
-        return selectRanges(group.listLogRanges(run.getId(), index).toList(), index, run.getLastIndex());
+        List<LogRange> stored = group.listLogRanges(run.getId(), index)
+                .filter(range -> range.firstIndex() <= run.getLastIndex())
+                .toList();
+        return sortRanges(Stream.concat(stored.stream(), selectRanges(stored, index, run.getLastIndex()).stream())
+                .distinct());
     }
 
     /** Returns the index after which the checkpoints of {@code run} need its log, or zero if it has none. */
@@ -27,7 +34,7 @@ public final class LogCoverage {
                 .orElse(0);
     }
 
-    /** Like {@link #listRanges}, among the {@code stored} ranges and up to {@code lastIndex}. */
+    /** Returns the {@code stored} ranges that cover the indexes after {@code index} up to {@code lastIndex}, and the holes, in order. */
     public static List<LogRange> selectRanges(Collection<LogRange> stored, long index, long lastIndex) {
         List<LogRange> selected = new ArrayList<>();
         long coveredIndex = index;

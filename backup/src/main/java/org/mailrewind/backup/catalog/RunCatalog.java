@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
@@ -69,6 +70,19 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
                         .toList(),
                 versions,
                 keptId);
+    }
+
+    /** Returns the catalog with {@code is_incomplete} also in the checkpoints whose manifest id matches {@code isMissing}. */
+    RunCatalog markIncomplete(Predicate<String> isMissing) {
+        List<Run> marked = new ArrayList<>();
+        for (Run run : runs) {
+            Run.Builder builder = run.toBuilder();
+            builder.getCheckpointsBuilderList().stream()
+                    .filter(checkpoint -> isMissing.test(GroupBackup.getManifestId(run, checkpoint.build())))
+                    .forEach(checkpoint -> checkpoint.setIsIncomplete(true));
+            marked.add(builder.build());
+        }
+        return new RunCatalog(marked, versions, firstKeptId);
     }
 
     /** Returns {@code run} without the checkpoints before {@code keptId}. */

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.proto.Manifest;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
@@ -40,7 +41,7 @@ public final class Verification {
         return verifyBackup(backup, (_, _) -> {}, progress);
     }
 
-    /** Passes the id of each block that exists but is damaged to {@code damageListener}. */
+    /** Passes the id of each block or log batch that exists but is damaged to {@code damageListener}. */
     public static Result verifyBackup(
             ClusterBackup backup, BiConsumer<GroupBackup, String> damageListener, LongConsumer progress) {
         Verification verification = new Verification(damageListener, progress);
@@ -99,7 +100,7 @@ public final class Verification {
         for (Run run : runs) {
             verifyObjects(
                     LogCoverage.listRanges(group, run, LogCoverage.getStartIndex(run)).stream(),
-                    range -> group.readLogBatch(run.getId(), range).getSerializedSize());
+                    range -> verifyLogBatch(group, run.getId(), range));
         }
         return catalog.listManifestIds();
     }
@@ -121,6 +122,18 @@ public final class Verification {
             addProblem(e);
             if (group.isBlockDamaged(id)) {
                 damageListener.accept(group, id);
+            }
+            return 0;
+        }
+    }
+
+    private int verifyLogBatch(GroupBackup group, String runId, LogRange range) {
+        try {
+            return group.readLogBatch(runId, range).getSerializedSize();
+        } catch (BackupException.DamagedException e) {
+            addProblem(e);
+            if (group.isLogBatchDamaged(runId, range)) {
+                damageListener.accept(group, GroupBackup.formatLogBatchId(runId, range));
             }
             return 0;
         }

@@ -1,6 +1,9 @@
 package org.mailrewind.backup.upload;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -43,12 +46,14 @@ final class BlockScrub {
     }
 
     /** Reads the blocks, and returns those that it has marked as damaged. */
-    static List<String> markDamagedBlocks(GroupBackup backup, Stream<String> blockIds) {
-        List<String> damagedIds = blockIds.gather(Gatherers.mapConcurrent(
-                        READ_CONCURRENCY,
-                        id -> Stream.of(id).filter(backup::isBlockDamaged).toList()))
-                .flatMap(List::stream)
-                .toList();
+    static List<String> markDamagedBlocks(LeaderTerm leader, Stream<String> blockIds) {
+        GroupBackup backup = leader.backup();
+        List<String> damagedIds = new ArrayList<>();
+        blockIds.gather(Gatherers.windowFixed(READ_CONCURRENCY)).forEachOrdered(ids -> ids.stream()
+                .map(id -> CompletableFuture.supplyAsync(
+                        () -> Optional.of(id).filter(backup::isBlockDamaged), leader.options().blockExecutor()))
+                .toList()
+                .forEach(read -> read.join().ifPresent(damagedIds::add)));
         for (String id : damagedIds) {
             LOG.error("Block {} of the backup of {} is damaged; check the store", id, backup.groupId());
             backup.putDamageMarker(id);

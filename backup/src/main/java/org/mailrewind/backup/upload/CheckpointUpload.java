@@ -156,10 +156,9 @@ final class CheckpointUpload {
 
     /** A fault of the store seldom damages only one block, so the others of a damaged checkpoint are read before they are reused. */
     private Set<String> findDamagedBlocks(Manifest previous) {
-        Set<String> damagedIds = new HashSet<>(backup.listDamagedBlockIds());
+        Set<String> damagedIds = new HashSet<>(backup.listDamageMarkers().blockIds());
         if (GroupBackup.listBlockIds(previous).anyMatch(damagedIds::contains)) {
-            damagedIds.addAll(BlockScrub.markDamagedBlocks(
-                    backup, GroupBackup.listBlockIds(previous).distinct().filter(id -> {
+            damagedIds.addAll(BlockScrub.markDamagedBlocks(leader, GroupBackup.listBlockIds(previous).distinct().filter(id -> {
                         leader.checkLeading();
                         checkDiskSpace.run();
                         return !damagedIds.contains(id);

@@ -33,6 +33,9 @@ final class GroupUploader {
     private static final int MAX_BATCH_BYTES = 4 << 20;
     private static final long MAINTENANCE_INTERVAL_MS = Duration.ofSeconds(10).toMillis();
 
+    /** The check lists the whole log of an earlier run. */
+    private static final long GAP_CHECK_INTERVAL_MS = Duration.ofMinutes(5).toMillis();
+
     /** An audit waits one more interval for each page of its listings. */
     private static final int LISTING_PAGE_SIZE = 1000;
 
@@ -55,6 +58,7 @@ final class GroupUploader {
     private long nextCheckpointAttemptMs = Long.MIN_VALUE;
     private long nextMaintenanceMs = Long.MIN_VALUE;
     private long nextAuditMs = Long.MIN_VALUE;
+    private long nextGapCheckMs = Long.MIN_VALUE;
     private long nextPruningMs = Long.MIN_VALUE;
 
     GroupUploader(RaftGroup<?, ?> group, GroupBackup backup, UploadOptions options) {
@@ -242,8 +246,12 @@ final class GroupUploader {
         nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
         boolean isAuditDue = nowMs >= nextAuditMs;
         if (isAuditDue) {
-            int objectCount = RunAudit.auditRun(backup, open, ids -> BlockScrub.takeDueBlocks(leader, open, ids));
+            int objectCount = RunAudit.auditRun(leader, open, ids -> BlockScrub.takeDueBlocks(leader, open, ids));
             nextAuditMs = nowMs + MAINTENANCE_INTERVAL_MS * (1 + objectCount / LISTING_PAGE_SIZE);
+        }
+        if (nowMs >= nextGapCheckMs) {
+            nextGapCheckMs = nowMs + GAP_CHECK_INTERVAL_MS;
+            RunAudit.reopenIntactRuns(backup, open);
         }
         open.deleteObsoleteVersions();
         // A store that refuses writes may be full.

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.DamageMarkers;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
 import org.mailrewind.backup.catalog.RunCatalog;
@@ -47,7 +49,8 @@ final class Pruner {
         Set<String> blockIds = backup.listBlockIds();
         List<String> manifestIds = backup.listManifestIds();
         List<String> logRunIds = backup.listLogRunIds();
-        Set<String> damagedIds = backup.listDamagedBlockIds();
+        DamageMarkers markers = backup.listDamageMarkers();
+        Set<String> damagedIds = markers.blockIds();
         leader.confirmLeadership();
 
         RunCatalog remaining =
@@ -62,8 +65,15 @@ final class Pruner {
                 id -> catalog.isManifestExpired(id) || isRunUnused.test(GroupBackup.getRunId(id));
 
         long maxGeneration = Math.min(knownGeneration, getFirstKeptGeneration(catalog));
-        logRunIds.forEach(id -> deleteLog(id, isRunUnused.test(id) ? Long.MAX_VALUE : getLogStartIndex(catalog, id)));
+        // Without an announcement, only the missing manifests tell `backup status` of the expiry.
         manifestIds.stream().filter(isManifestUnused).forEach(backup::deleteManifest);
+        ToLongFunction<String> getLastUnusedIndex =
+                id -> isRunUnused.test(id) ? Long.MAX_VALUE : getLogStartIndex(catalog, id);
+        logRunIds.forEach(id -> deleteLog(id, getLastUnusedIndex.applyAsLong(id)));
+        markers.rangesByRunId()
+                .forEach((id, ranges) -> ranges.stream()
+                        .filter(range -> range.lastIndex() <= getLastUnusedIndex.applyAsLong(id))
+                        .forEach(range -> backup.deleteDamageMarker(GroupBackup.formatLogBatchId(id, range))));
         deleteBlocks(
                 catalog, manifestIds.stream().filter(isManifestUnused.negate()).toList(), blockIds, maxGeneration);
         BlockScrub.excludeBlocks(damagedIds, blockIds).forEach(backup::deleteDamageMarker);

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.DamageMarkers;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.LogCoverage;
+import org.mailrewind.backup.catalog.RunCatalog;
 import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.Run;
 import org.mailrewind.backup.store.BackupException;
@@ -24,12 +27,13 @@ final class RunAudit {
 
     /**
      * Marks the checkpoints that lack an object, unmarks those whose objects have returned, and abandons a run whose latest instant
-     * lacks a log batch. Of the earlier checkpoints, only the manifests are checked, unless a block is damaged.
+     * lacks an intact log batch. Of the earlier checkpoints, only the manifests are checked, unless a block is damaged.
      *
      * @param blockSelector receives the listed blocks, and returns those to read
      * @return the number of listed objects
      */
-    static int auditRun(GroupBackup backup, OpenRun open, Function<Set<String>, List<String>> blockSelector) {
+    static int auditRun(LeaderTerm leader, OpenRun open, Function<Set<String>, List<String>> blockSelector) {
+        GroupBackup backup = leader.backup();
         long lastIndex = open.advanceAuditedIndex();
         Run run = open.getRun();
         if (run.getCheckpointsCount() == 0) {
@@ -37,8 +41,9 @@ final class RunAudit {
         }
         List<String> manifestIds = backup.listManifestIds();
         Set<String> listedBlockIds = backup.listBlockIds();
-        Set<String> damagedIds = new HashSet<>(backup.listDamagedBlockIds());
-        damagedIds.addAll(BlockScrub.markDamagedBlocks(backup, blockSelector.apply(listedBlockIds).stream()));
+        DamageMarkers markers = backup.listDamageMarkers();
+        Set<String> damagedIds = new HashSet<>(markers.blockIds());
+        damagedIds.addAll(BlockScrub.markDamagedBlocks(leader, blockSelector.apply(listedBlockIds).stream()));
         Set<String> blockIds = BlockScrub.excludeBlocks(listedBlockIds, damagedIds);
         Map<String, Boolean> isIncompleteById = new HashMap<>();
         CheckpointSummary start = run.getCheckpointsList().getLast();
@@ -61,12 +66,11 @@ final class RunAudit {
             }
             return builder;
         });
-        Set<LogRange> ranges =
-                Set.copyOf(backup.listLogRanges(run.getId(), start.getIndex()).toList());
+        Set<LogRange> ranges = listIntactRanges(backup, run, start.getIndex(), markers);
         List<LogRange> needed = LogCoverage.selectRanges(ranges, start.getIndex(), lastIndex);
         if (!ranges.containsAll(needed)) {
             LOG.warn(
-                    "backup.url lacks log batches of {}, so a new run begins; `backup verify` names them",
+                    "backup.url lacks intact log batches of {}, so a new run begins; `backup verify` names them",
                     backup.groupId());
             open.abandonRunAt(Math.max(
                     start.getTimeMs(),
@@ -76,6 +80,36 @@ final class RunAudit {
                             needed.stream().takeWhile(ranges::contains).toList())));
         }
         return listedBlockIds.size() + ranges.size();
+    }
+
+    /** Drops the recorded end of an earlier run whose missing log batches have returned. */
+    static void reopenIntactRuns(GroupBackup backup, OpenRun open) {
+        Set<String> runIds = open.getRun().getIntactEndMsByRunIdMap().keySet();
+        if (runIds.isEmpty()) {
+            return;
+        }
+        RunCatalog catalog = backup.readCatalog();
+        DamageMarkers markers = backup.listDamageMarkers();
+        for (String runId : runIds) {
+            boolean isObsolete = catalog.isRunExpired(runId)
+                    || catalog.runs().stream()
+                            .anyMatch(run -> run.getId().equals(runId) && hasIntactLog(backup, run, markers));
+            if (isObsolete) {
+                open.updateRun(run -> run.removeIntactEndMsByRunId(runId));
+            }
+        }
+    }
+
+    private static boolean hasIntactLog(GroupBackup backup, Run run, DamageMarkers markers) {
+        long startIndex = LogCoverage.getStartIndex(run);
+        Set<LogRange> ranges = listIntactRanges(backup, run, startIndex, markers);
+        return ranges.containsAll(LogCoverage.selectRanges(ranges, startIndex, run.getLastIndex()));
+    }
+
+    private static Set<LogRange> listIntactRanges(GroupBackup backup, Run run, long startIndex, DamageMarkers markers) {
+        return backup.listLogRanges(run.getId(), startIndex)
+                .filter(range -> !markers.getRanges(run.getId()).contains(range))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the latest instant that {@code ranges} are known to cover, or zero. */

@@ -52,7 +52,7 @@ final class RunResumption {
                 || resumed.getLastIndex() > leader.group().getStatus().lastLogIndex()) {
             open.abandonRun();
         } else {
-            RunAudit.auditRun(backup, open, _ -> List.of());
+            RunAudit.auditRun(leader, open, _ -> List.of());
         }
         return open;
     }

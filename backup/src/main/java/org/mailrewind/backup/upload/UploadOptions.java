@@ -12,7 +12,7 @@ import org.mailrewind.model.FeatureLevel;
  * What the uploaders of one node share.
  *
  * @param clock the cluster's time
- * @param blockExecutor runs the concurrent writes of a checkpoint's blocks
+ * @param blockExecutor runs the concurrent reads and writes of blocks
  */
 record UploadOptions(
         Duration retention,

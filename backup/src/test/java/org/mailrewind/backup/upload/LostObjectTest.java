@@ -242,6 +242,63 @@ final class LostObjectTest extends StoreFixture {
     }
 
     @Test
+    void damagedLogBatchThatAVerificationFindsEndsItsRun() throws IOException {
+        long timeMs = runCycles(3);
+        runCycles(1);
+        String batch = store.listNames("/log/").getLast();
+        damageObjects(List.of(batch));
+
+        assertThat(Verification.verifyBackup(backup, GroupBackup::putDamageMarker, _ -> {})
+                        .problems())
+                .singleElement()
+                .asString()
+                .contains(batch);
+
+        assertRestores(runCycles(4));
+        assertThat(backup.listRestorableRanges().getFirst().endMs()).isEqualTo(timeMs);
+        assertThat(uploader.findWarning()).isPresent();
+
+        runCycles(RETENTION.multipliedBy(2));
+        assertThat(store.listNames("/damaged/")).isEmpty();
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void damagedBatchEndsItsRunOnlyIfItsOverlappingBatchIsDamagedToo() throws IOException {
+        runCycles(5);
+        GroupBackup objects = backup.getGroup(SimulatedGroup.GROUP);
+        String runId = objects.readCatalog().runs().getFirst().getId();
+        objects.putLogBatch(
+                runId,
+                objects.readLogBatch(runId, new LogRange(4, 4)).toBuilder()
+                        .mergeFrom(objects.readLogBatch(runId, new LogRange(5, 5)))
+                        .setFirstIndex(4)
+                        .build());
+
+        for (long firstIndex : new long[] {4, 5}) {
+            assertThat(objects.readCatalog().runs()).hasSize(1);
+            damageObjects(store.listNames(GroupBackup.formatNumber(5) + "-" + GroupBackup.formatNumber(firstIndex)));
+            Verification.verifyBackup(backup, GroupBackup::putDamageMarker, _ -> {});
+            assertRestores(runCycles(4));
+        }
+    }
+
+    @Test
+    void instantsReturnWithTheirLogBatch() throws IOException {
+        runCycles(3);
+        long timeMs = runCycles(1);
+        Map<String, byte[]> removed =
+                removeObjects(List.of(store.listNames("/log/").getLast()));
+        runCycles(4);
+
+        store.objects().putAll(removed);
+        runCycles(CHECKPOINT_INTERVAL);
+
+        assertThat(backup.listRestorableRanges().getFirst().endMs()).isGreaterThanOrEqualTo(timeMs);
+        assertRestores(timeMs);
+    }
+
+    @Test
     void lostLatestVersionsLoseNoCommand() throws IOException {
         runCycles(20);
         List<String> versions = store.listNames("/runs/");

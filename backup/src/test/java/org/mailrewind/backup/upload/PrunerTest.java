@@ -225,6 +225,24 @@ final class PrunerTest extends StoreFixture {
     }
 
     @Test
+    void statusOmitsInstantsThatWerePrunedWithoutAnAnnouncement() throws IOException {
+        runCycles(RETENTION);
+        long startMs = getStartMs();
+        interceptor = (method, name, effect) -> {
+            if (method == Method.PUT) {
+                throw new BackupException("cannot write " + name);
+            }
+            effect.run();
+        };
+
+        runCycles(RETENTION);
+
+        long prunedStartMs = backup.listRestorableRanges().getFirst().startMs();
+        assertThat(prunedStartMs).isGreaterThan(startMs);
+        assertRestores(prunedStartMs);
+    }
+
+    @Test
     void lowDiskStopsAllCheckpointsButTheFirstOfARun() throws IOException {
         checkDiskSpace = () -> {
             throw new BackupException("this node lacks disk space");
