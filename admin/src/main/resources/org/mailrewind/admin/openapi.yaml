@@ -556,7 +556,7 @@ paths:
                         end: {type: [string, "null"], description: When the fault stopped affecting new mail}
                         cause: {type: string}
                         to: {type: string, description: The rewind point}
-                        until: {type: string, description: The activation of the filter version that ended the fault}
+                        until: {type: string, description: "The filter version that ended the fault, as `filter:N`"}
                         rescan_if: {type: string}
                         command: {type: string}
                         changes:

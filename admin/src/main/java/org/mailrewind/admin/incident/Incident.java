@@ -15,9 +15,14 @@ import org.mailrewind.model.ActivityKind;
 /**
  * The changes that have one cause, oldest first.
  *
+ * @param firstSuspect the earliest version that may have the fault, which precedes or equals {@code cause}; null unless that is a filter
  * @param correctingFilter the version whose activation ended the fault of a filter, or null
  */
-public record Incident(Cause cause, List<Change> changes, Cause.@Nullable Filter correctingFilter) {
+public record Incident(
+        Cause cause,
+        List<Change> changes,
+        Cause.@Nullable Filter firstSuspect,
+        Cause.@Nullable Filter correctingFilter) {
     /** The estimated time of a change in verdicts can differ from that of its cause by this much. */
     private static final long VERDICT_TOLERANCE_MS = Duration.ofMinutes(30).toMillis();
 
@@ -43,8 +48,9 @@ public record Incident(Cause cause, List<Change> changes, Cause.@Nullable Filter
                                 .add(change)));
         return changesByCause.entrySet().stream()
                 .filter(entry -> !entry.getValue().isEmpty())
-                .map(entry ->
-                        new Incident(entry.getKey(), entry.getValue(), null).findCorrection(activity.timeline, filters))
+                .map(entry -> new Incident(entry.getKey(), entry.getValue(), null, null)
+                        .findFirstSuspect(filters)
+                        .findCorrection(activity.timeline, filters))
                 .sorted(Comparator.comparingLong(
                                 (Incident incident) -> incident.cause().timeMs())
                         .reversed())
@@ -59,6 +65,22 @@ public record Incident(Cause cause, List<Change> changes, Cause.@Nullable Filter
                 && !change.hasPreviousDay();
     }
 
+    /** The time of a change is that of a bucket, so it does not tell apart the versions that precede it closely. */
+    private Incident findFirstSuspect(List<Cause.Filter> filters) {
+        if (!(cause instanceof Cause.Filter nearest)) {
+            return this;
+        }
+        long safeStartMs = getSafeStartMs();
+        return new Incident(
+                cause,
+                changes,
+                filters.stream()
+                        .filter(filter -> filter.timeMs() >= safeStartMs && filter.version() < nearest.version())
+                        .min(Comparator.comparingLong(Cause.Filter::version))
+                        .orElse(nearest),
+                correctingFilter);
+    }
+
     /** Takes the latest version that fits the estimated end, so that a repair up to it misses no misfiled mail. */
     private Incident findCorrection(Timeline timeline, List<Cause.Filter> filters) {
         Long endMs = findEndMs();
@@ -69,24 +91,28 @@ public record Incident(Cause cause, List<Change> changes, Cause.@Nullable Filter
         return filters.stream()
                 .filter(filter -> filter.timeMs() > cause.timeMs() && Math.abs(filter.timeMs() - endMs) <= toleranceMs)
                 .max(Comparator.comparingLong(Cause.Filter::timeMs))
-                .map(filter -> new Incident(cause, changes, filter))
+                .map(filter -> new Incident(cause, changes, firstSuspect, filter))
                 .orElse(this);
     }
 
     /** Returns a time before the fault. */
     public long getRewindTimeMs() {
         return switch (cause) {
-            case Cause.Filter filter -> filter.timeMs();
+            case Cause.Filter filter ->
+                Objects.requireNonNullElse(firstSuspect, filter).timeMs();
             case Cause.Symbol symbol -> symbol.change().startMs();
-            case Cause.Unknown _ ->
-                changes.stream()
-                        .map(Change.Share.class::cast)
-                        .mapToLong(change -> change.kind().isVerdict() || hasVerdictChange()
-                                ? change.safeStartMs()
-                                : change.safeStartMs() - MAX_CORRECTION_DELAY_MS / 4)
-                        .min()
-                        .orElseThrow();
+            case Cause.Unknown _ -> getSafeStartMs();
         };
+    }
+
+    private long getSafeStartMs() {
+        return changes.stream()
+                .map(Change.Share.class::cast)
+                .mapToLong(change -> change.kind().isVerdict() || hasVerdictChange()
+                        ? change.safeStartMs()
+                        : change.safeStartMs() - MAX_CORRECTION_DELAY_MS / 4)
+                .min()
+                .orElseThrow();
     }
 
     /** Returns when the fault stopped misfiling new mail, or null. That repairs none of the earlier mail. */

@@ -2,10 +2,9 @@ package org.mailrewind.admin.incident;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.mailrewind.admin.incident.ShareSeries.Window;
@@ -33,10 +32,21 @@ final class ShareDetector {
         }
 
         boolean containsStep(Step other) {
-            return other.index > beforeIndex && other.index < endIndex;
+            return other.index >= beforeIndex && other.index <= endIndex;
         }
     }
 
+    /** A step, and the buckets from before its first faulty verdict to the one in which the share is back. */
+    private record Fault(Step step, int safeStartIndex, int endIndex, Change.Share change) {
+        /** Returns whether {@code other} leads in the same direction, and has a part of this fault in one of its windows. */
+        boolean isNear(Step other) {
+            return other.getDirection() == step.getDirection()
+                    && (step.containsStep(other)
+                            || (other.beforeIndex() < endIndex && other.endIndex() >= step.index()));
+        }
+    }
+
+    private final Activity activity;
     private final Timeline timeline;
     private final String domain;
     private final ActivityKind kind;
@@ -45,39 +55,65 @@ final class ShareDetector {
     private final ShareSeries previousDay;
 
     ShareDetector(Activity activity, Activity previousDayActivity, String domain, ActivityKind kind) {
+        this(activity, new ShareSeries(previousDayActivity, domain, kind, new BitSet()), domain, kind, new BitSet());
+    }
+
+    private ShareDetector(
+            Activity activity, ShareSeries previousDay, String domain, ActivityKind kind, BitSet omittedIndexes) {
+        this.activity = activity;
         this.timeline = activity.timeline;
         this.domain = domain;
         this.kind = kind;
         // The rate of corrections also follows the users' working day.
         this.minLogOddsRatio = Math.log(kind.isVerdict() ? 2.5 : 4);
-        this.series = new ShareSeries(activity, domain, kind);
-        this.previousDay = new ShareSeries(previousDayActivity, domain, kind);
+        this.series = new ShareSeries(activity, domain, kind, omittedIndexes);
+        this.previousDay = previousDay;
     }
 
     List<Change.Share> findChanges() {
-        List<Change.Share> changes = new ArrayList<>();
-        Map<Step, Integer> endIndexesByFault = new HashMap<>();
-        for (Step step : findSteps()) {
+        List<Fault> faults = findFaults(findSteps());
+        for (List<Fault> hidden = findHiddenFaults(faults); !hidden.isEmpty(); hidden = findHiddenFaults(faults)) {
+            faults.addAll(hidden);
+        }
+        return faults.stream().map(Fault::change).toList();
+    }
+
+    /** A fault hides a weaker one within its windows, so the search is repeated without the buckets of {@code faults}. */
+    private List<Fault> findHiddenFaults(List<Fault> faults) {
+        if (faults.isEmpty()) {
+            return List.of();
+        }
+        BitSet omittedIndexes = new BitSet();
+        faults.forEach(fault -> omittedIndexes.set(fault.safeStartIndex(), fault.endIndex() + 1));
+        ShareDetector detector = new ShareDetector(activity, previousDay, domain, kind, omittedIndexes);
+        return detector.findFaults(detector.findSteps().stream()
+                .filter(step -> faults.stream().anyMatch(fault -> fault.isNear(step)))
+                .toList());
+    }
+
+    private List<Fault> findFaults(List<Step> steps) {
+        List<Fault> faults = new ArrayList<>();
+        for (Step step : steps) {
             if ((!kind.isVerdict() && step.getDirection() < 0)
                     || resemblesPreviousDay(step)
-                    || endIndexesByFault.entrySet().stream()
-                            .anyMatch(fault -> isRecovery(step, fault.getKey(), fault.getValue()))) {
+                    || faults.stream().anyMatch(fault -> isRecovery(step, fault.step(), fault.endIndex()))) {
                 continue;
             }
+            int safeStartIndex = findSafeStartIndex(step);
             int endIndex = findEndIndex(step);
-            endIndexesByFault.put(step, endIndex);
-            changes.add(new Change.Share(
+            Change.Share change = new Change.Share(
                     domain,
                     kind,
                     timeline.getStartMs(step.index()),
-                    findSafeStartMs(step),
+                    timeline.getStartMs(safeStartIndex),
                     endIndex < timeline.getBucketCount() ? Long.valueOf(timeline.getStartMs(endIndex)) : null,
                     step.before().getShare(),
                     step.after().getShare(),
                     !kind.isVerdict() || isSustained(step),
-                    getPreviousDay(step).trialCount() >= MIN_TRIAL_COUNT));
+                    getPreviousDay(step).trialCount() >= MIN_TRIAL_COUNT);
+            faults.add(new Fault(step, safeStartIndex, endIndex, change));
         }
-        return changes;
+        return faults;
     }
 
     /** Returns whether {@code step} leads part or all of the way back from {@code fault}, and not beyond. */
@@ -205,12 +241,12 @@ final class ShareDetector {
     }
 
     /** The first faulty verdicts can look ordinary, so the margin is at least one bucket and some trials. */
-    private long findSafeStartMs(Step step) {
+    private int findSafeStartIndex(Step step) {
         int index = step.index() - 1;
         while (index > step.beforeIndex()
                 && series.getWindow(index, step.index()).trialCount() < MIN_TRIAL_COUNT) {
             index--;
         }
-        return timeline.getStartMs(index);
+        return index;
     }
 }

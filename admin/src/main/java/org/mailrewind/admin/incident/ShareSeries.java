@@ -1,5 +1,6 @@
 package org.mailrewind.admin.incident;
 
+import java.util.BitSet;
 import java.util.Map;
 import org.mailrewind.client.proto.ActivityCount;
 import org.mailrewind.model.ActivityKind;
@@ -49,7 +50,8 @@ final class ShareSeries {
     private final double[] cumulativeTrialCounts;
     private final long[] sourceMasks;
 
-    ShareSeries(Activity activity, String domain, ActivityKind kind) {
+    /** The buckets in {@code omittedIndexes} count as empty. */
+    ShareSeries(Activity activity, String domain, ActivityKind kind, BitSet omittedIndexes) {
         this.kind = kind;
         int bucketCount = activity.timeline.getBucketCount();
         cumulativeEventCounts = new double[bucketCount + 1];
@@ -59,7 +61,7 @@ final class ShareSeries {
         for (int index = 0; index < bucketCount; index++) {
             ActivityCount bucket = buckets.get(index);
             Window window = new Window(0, 0);
-            if (bucket != null) {
+            if (bucket != null && !omittedIndexes.get(index)) {
                 window = weighBucket(bucket, activity.timeline.getDurationMs(index, index + 1));
                 sourceMasks[index] = bucket.getSourceMasks(kind.getIndex());
             }

@@ -2,7 +2,10 @@ package org.mailrewind.admin.incident;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.SymbolWeights;
 
@@ -16,6 +19,8 @@ final class WeightDetector {
 
     private final Timeline timeline;
     private final List<Change.Weight> changes = new ArrayList<>();
+    /** By index in {@link #changes}, the range before each change that has not ended. */
+    private final NavigableMap<Integer, SymbolWeights> earlierRangesByIndex = new TreeMap<>();
     /** The range since the last change. */
     private SymbolWeights reference;
     /** The consecutive buckets that lie wholly outside {@link #reference}. */
@@ -37,11 +42,9 @@ final class WeightDetector {
     }
 
     private void addBucket(SymbolWeights bucket) {
-        double margin = Math.max(MIN_WEIGHT_DIFFERENCE, reference.getMaxWeight() - reference.getMinWeight());
-        double lowWeight = reference.getMinWeight() - margin;
-        double highWeight = reference.getMaxWeight() + margin;
-        if (reference.getSampleCount() < MIN_SAMPLE_COUNT
-                || (bucket.getMinWeight() > lowWeight && bucket.getMaxWeight() < highWeight)) {
+        double lowWeight = reference.getMinWeight() - getMargin(reference);
+        double highWeight = reference.getMaxWeight() + getMargin(reference);
+        if (reference.getSampleCount() < MIN_SAMPLE_COUNT || isNear(bucket, reference)) {
             reference = Activity.mergeWeights(reference, bucket);
             lastOrdinaryIndex = bucket.getBucketIndex();
             outliers = null;
@@ -59,24 +62,41 @@ final class WeightDetector {
         }
     }
 
+    private static double getMargin(SymbolWeights range) {
+        return Math.max(MIN_WEIGHT_DIFFERENCE, range.getMaxWeight() - range.getMinWeight());
+    }
+
+    private static boolean isNear(SymbolWeights weights, SymbolWeights range) {
+        return weights.getMinWeight() > range.getMinWeight() - getMargin(range)
+                && weights.getMaxWeight() < range.getMaxWeight() + getMargin(range);
+    }
+
+    /** A return to the weights before a change ends it and all later ones. Any other step is a further change. */
     private void recordStep(SymbolWeights after) {
         long firstSeenMs = timeline.getStartMs(after.getBucketIndex());
         double weight = getExtremeWeight(after);
-        if (!changes.isEmpty() && changes.getLast().endMs() == null) {
-            Change.Weight last = changes.getLast();
-            if (Math.abs(weight - last.before()) < Math.abs(weight - last.after())) {
+        Optional<Integer> firstEndedIndex = earlierRangesByIndex.entrySet().stream()
+                .filter(entry -> isNear(after, entry.getValue()))
+                .map(Map.Entry::getKey)
+                .findFirst();
+        if (firstEndedIndex.isPresent()) {
+            Map<Integer, SymbolWeights> ended = earlierRangesByIndex.tailMap(firstEndedIndex.get());
+            for (int index : ended.keySet()) {
+                Change.Weight open = changes.get(index);
                 changes.set(
-                        changes.size() - 1,
+                        index,
                         new Change.Weight(
-                                last.symbol(),
-                                last.startMs(),
-                                last.firstSeenMs(),
+                                open.symbol(),
+                                open.startMs(),
+                                open.firstSeenMs(),
                                 firstSeenMs,
-                                last.before(),
-                                last.after()));
-                return;
+                                open.before(),
+                                open.after()));
             }
+            ended.clear();
+            return;
         }
+        earlierRangesByIndex.put(changes.size(), reference);
         changes.add(new Change.Weight(
                 after.getSymbol(),
                 timeline.getStartMs(lastOrdinaryIndex),

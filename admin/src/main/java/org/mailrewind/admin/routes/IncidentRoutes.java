@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
@@ -34,22 +35,33 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
                 .orElse(null);
         return Json.createObject(
                 "incidents",
-                Json.toArray(new IncidentSurvey(backend).findIncidents(sinceMs, domain), this::describeIncident));
+                Json.toArray(
+                        new IncidentSurvey(backend).findIncidents(sinceMs, domain),
+                        incident -> describeIncident(incident, hasScanner)));
     }
 
-    private ObjectNode describeIncident(Incident incident) {
+    static ObjectNode describeIncident(Incident incident, boolean hasScanner) {
         String point = Names.formatTime(incident.getRewindTimeMs());
         String repair = "--filter repaired.sieve";
         ObjectNode json = Json.createObject()
-                .put("start", Names.formatTime(incident.cause().timeMs()))
+                .put(
+                        "start",
+                        Names.formatTime(Objects.<Cause>requireNonNullElse(incident.firstSuspect(), incident.cause())
+                                .timeMs()))
                 .put("end", formatOptionalTime(incident.findEndMs()));
         switch (incident.cause()) {
             case Cause.Filter filter -> {
-                point = "filter:" + filter.version();
-                json.put("cause", "filter version " + filter.version() + " was activated");
+                Cause.Filter first = Objects.requireNonNullElse(incident.firstSuspect(), filter);
+                point = "filter:" + first.version();
+                json.put(
+                        "cause",
+                        first.equals(filter)
+                                ? "filter version " + filter.version() + " was activated"
+                                : "filter versions " + first.version() + " to " + filter.version() + " were activated");
                 Cause.Filter correction = incident.correctingFilter();
                 if (correction != null) {
-                    String until = Names.formatTime(correction.timeMs());
+                    // Each shard activates the version at a time of its own.
+                    String until = "filter:" + correction.version();
                     repair += " --until " + until;
                     json.put("until", until);
                 }

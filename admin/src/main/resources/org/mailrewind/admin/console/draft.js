@@ -69,7 +69,7 @@ function writeItem(key, value) {
  *
  * @param {string | null | undefined} until
  */
-export function formatExactUntil(until) {
+function formatExactUntil(until) {
   return (until ?? "").replace(/^(\d{4}-.*:\d\d)Z$/, "$1.000Z");
 }
 

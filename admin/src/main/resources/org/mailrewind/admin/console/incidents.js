@@ -4,7 +4,7 @@
 import { getJson } from "./api.js";
 import { createLoader, renderCard, renderTable } from "./components.js";
 import { button, code, div, p, strong } from "./dom.js";
-import { formatExactUntil, setRewindPoint, updateDraft } from "./draft.js";
+import { setRewindPoint, updateDraft } from "./draft.js";
 import { formatTime } from "./format.js";
 import { NEW_UNDO, getOpenUndo, selectUndo } from "./monitor.js";
 
@@ -24,7 +24,7 @@ async function prepareRepair(incident) {
     await selectUndo(NEW_UNDO);
   }
   setRewindPoint(incident.to);
-  updateDraft({ until: formatExactUntil(incident.until) });
+  updateDraft({ until: incident.until ?? "" });
   if (incident.command.includes("--rescan")) {
     updateDraft({ rescan: true, rescanIf: incident.rescan_if ?? "", replacesFilter: false });
   }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.admin.incident.SimulatedTraffic.Fault;
 import org.mailrewind.model.ActivityKind;
@@ -140,6 +141,63 @@ final class IncidentTest {
                     .extracting(Incident::correctingFilter)
                     .containsExactly(correction);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50,44,30,12", "50,30,20,14", "300,280,250,100", "40,34,20,-1"})
+    void repeatedFaultLeavesNoMisfiledMailOutsideTheRepairs(
+            int firstStart, int firstEnd, int secondStart, int secondEnd) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Fault first = new Fault(subtractMinutes(firstStart), subtractMinutes(firstEnd), 0.7, 0.02, 0);
+            Fault second = new Fault(subtractMinutes(secondStart), subtractMinutes(secondEnd), 0.7, 0.02, 0);
+
+            List<Incident> incidents = new SimulatedTraffic(seed, 500, first, second)
+                    .findIncidents(List.of(
+                            new Cause.Filter(2, first.startMs(), false),
+                            new Cause.Filter(3, first.endMs(), false),
+                            new Cause.Filter(4, second.startMs(), false),
+                            new Cause.Filter(5, second.endMs(), false)));
+
+            for (Fault fault : List.of(first, second)) {
+                assertThat(incidents)
+                        .as("seed %d, %s", seed, fault)
+                        .anyMatch(incident -> incident.getRewindTimeMs() <= fault.startMs()
+                                && (incident.correctingFilter() == null
+                                        || incident.correctingFilter().timeMs() >= fault.endMs()));
+            }
+            assertThat(incidents).as("seed %d", seed).hasSizeLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void repairBeginsAtTheFirstOfSeveralFaultyVersions() {
+        Fault fault = new Fault(subtractMinutes(302), Long.MAX_VALUE, 0.7, 0.02, 0);
+
+        List<Incident> incidents = new SimulatedTraffic(1, 500, fault)
+                .findIncidents(List.of(
+                        new Cause.Filter(2, fault.startMs(), false), new Cause.Filter(3, subtractMinutes(300), false)));
+
+        assertThat(incidents)
+                .singleElement()
+                .extracting(Incident::getRewindTimeMs)
+                .isEqualTo(fault.startMs());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7,14,0,0", "14,7,7,2", "7,14,7,1"})
+    void weightIncidentEndsOnlyAtItsEarlierWeight(double first, double second, double third, int expectedOpenCount) {
+        List<Incident> incidents = new SimulatedTraffic(
+                        1,
+                        500,
+                        new Fault(subtractMinutes(30), subtractMinutes(20), 0.005, 0.02, first),
+                        new Fault(subtractMinutes(20), subtractMinutes(10), 0.005, 0.02, second),
+                        new Fault(subtractMinutes(10), Long.MAX_VALUE, 0.005, 0.02, third))
+                .findIncidents(List.of());
+
+        assertThat(incidents)
+                .hasSize(2)
+                .filteredOn(incident -> incident.findEndMs() == null)
+                .hasSize(expectedOpenCount);
     }
 
     private static List<ActivityKind> listKinds(Incident incident) {

@@ -26,15 +26,15 @@ final class SimulatedTraffic {
 
     private final SplittableRandom random;
     private final double peakEmailsPerMinute;
-    private final Fault fault;
+    private final List<Fault> faults;
     private long forcedHashBits;
     private long[] counts = new long[0];
     private long[] sourceMasks = new long[0];
 
-    SimulatedTraffic(long seed, double peakEmailsPerMinute, Fault fault) {
+    SimulatedTraffic(long seed, double peakEmailsPerMinute, Fault... faults) {
         this.random = new SplittableRandom(seed);
         this.peakEmailsPerMinute = peakEmailsPerMinute;
-        this.fault = fault;
+        this.faults = List.of(faults);
     }
 
     /** Imitates the rows of feature level 4. */
@@ -62,7 +62,8 @@ final class SimulatedTraffic {
             double dayLevel = 0.55 - 0.45 * Math.cos(2 * Math.PI * (timeMs % DAY_MS - 2 * 3_600_000L) / DAY_MS);
             double wantedCount = peakEmailsPerMinute / 6 * 0.75 * dayLevel * Math.exp(0.3 * random.nextGaussian());
             double spamCount = peakEmailsPerMinute / 6 * 0.25 * Math.exp(spamDrift + 0.3 * random.nextGaussian());
-            boolean isFaulty = timeMs >= fault.startMs() && timeMs < fault.endMs();
+            Fault fault = findFault(timeMs);
+            boolean isFaulty = !fault.equals(Fault.NONE);
             double lostCount = wantedCount * (isFaulty ? fault.lostShare() : 0.005);
             double passedCount = spamCount * (isFaulty ? fault.passedShare() : 0.02);
             addEvents(ActivityKind.INBOX, wantedCount - lostCount + passedCount);
@@ -104,6 +105,13 @@ final class SimulatedTraffic {
             activity.addPage(page.build());
         }
         return activity;
+    }
+
+    private Fault findFault(long timeMs) {
+        return faults.stream()
+                .filter(fault -> timeMs >= fault.startMs() && timeMs < fault.endMs())
+                .findFirst()
+                .orElse(Fault.NONE);
     }
 
     private static SymbolWeights.Builder createSample(String symbol, int bucketIndex, double weight) {

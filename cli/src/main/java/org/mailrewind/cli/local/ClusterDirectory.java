@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.Json;
@@ -128,18 +129,33 @@ public record ClusterDirectory(Path path) {
     void addSeed(String name, NodeConfiguration seed) throws IOException {
         Path file = getConfigurationFile(name);
         ObjectNode configuration = (ObjectNode) createMapper().readTree(file.toFile());
-        configuration
-                .withObjectProperty("cluster")
-                .withArrayProperty("storage_nodes")
-                .addObject()
-                .put("name", seed.name())
-                .put("address", seed.rpc().getAdvertisedAddress().toString());
+        appendSeed(configuration.withObjectProperty("cluster").withArrayProperty("storage_nodes"), seed);
         createMapper().writeValue(file.toFile(), configuration);
     }
 
     void removeNode(String name) throws IOException {
         Files.delete(getConfigurationFile(name));
         writeClientFile();
+        updateFrontendSeeds();
+    }
+
+    /** A front-end finds the cluster only through its seeds. Those of a storage node identify the cluster, and stay. */
+    private void updateFrontendSeeds() throws IOException {
+        Map<Role, List<NodeConfiguration>> nodesByRole =
+                readNodes().stream().collect(Collectors.groupingBy(NodeConfiguration::role));
+        for (NodeConfiguration frontend : nodesByRole.getOrDefault(Role.FRONTEND, List.of())) {
+            Path file = getConfigurationFile(frontend.name());
+            ObjectNode configuration = (ObjectNode) createMapper().readTree(file.toFile());
+            ArrayNode seeds = configuration.withObjectProperty("cluster").putArray("storage_nodes");
+            nodesByRole.getOrDefault(Role.STORAGE, List.of()).forEach(node -> appendSeed(seeds, node));
+            createMapper().writeValue(file.toFile(), configuration);
+        }
+    }
+
+    private static void appendSeed(ArrayNode seeds, NodeConfiguration seed) {
+        seeds.addObject()
+                .put("name", seed.name())
+                .put("address", seed.rpc().getAdvertisedAddress().toString());
     }
 
     private Path getLauncherFile() {
