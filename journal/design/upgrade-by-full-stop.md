@@ -33,7 +33,7 @@ Deleted with the code that they tested:
 
 - `MixedReleaseIT`'s two cases for open undos of 0.1.0 and 0.3.0, and the rolling cases of `UpgradeIT` and `MixedReleaseIT` for 0.1.0 to 0.3.0.
   `UpgradeIT.dataOfKilledNodesOpensWholeAndItsHistoryCanBeUndone` checks the refusal for each of them instead.
-- Three `AtomicCopyTest` cases and one of `StaleSessionTest` below level 4, `RecoveryTest.shardSurvivorOfAnEarlierReleaseIsRefused`,
+- Three `AtomicCopyTest` cases and one each of `StaleSessionTest` and `PagedWriteTest` below level 4, `RecoveryTest.shardSurvivorOfAnEarlierReleaseIsRefused`,
   `DecodingVersionTest.regexNeedsLevel3`, the `MultipleFaultTest` cases with emptied peers of 0.2.0, and `LoginTest`'s for sessions without an epoch.
 - The scripts `upgrade_drops_single_uid_deletion`, `rehash_ends_session_from_upgrade`, `upgrade_repair_activates_new_extension` and
   `upgrade_accepts_regex_that_hangs_old_nodes`. `operator/rolling_upgrade_of_old_cluster_is_refused` shows that their mixed clusters cannot arise.

@@ -210,25 +210,6 @@ class PagedWriteTest {
         assertThat(countMessages("Archive")).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void unlistedRangeIsJudgedWhole(boolean hasGap) throws IOException {
-        client.run(hasGap ? "UID MOVE 5 Trash" : "NOOP");
-        SERVER.cutOver(address, "INBOX", UidSet.of(1000), "Archive");
-        other.run("SELECT INBOX");
-
-        // From level 4 on the front-end judges the range, and refuses one with a gap.
-        SERVER.setClientFeatureLevel(FeatureLevel.RELEASE_0_3);
-        try {
-            other.run("UID STORE 1:1010 +FLAGS.SILENT Red");
-        } finally {
-            SERVER.setClientFeatureLevel(FeatureLevel.LATEST);
-        }
-
-        other.run("SELECT Archive");
-        assertThat(other.run("SEARCH KEYWORD Red")).startsWith(hasGap ? "* SEARCH" : "* SEARCH 1");
-    }
-
     @Test
     void markingADeletedFolderReadIsRefused() throws IOException {
         client.run("COPY 1:* Keep");

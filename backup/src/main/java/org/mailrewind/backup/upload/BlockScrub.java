@@ -3,9 +3,9 @@ package org.mailrewind.backup.upload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -49,11 +49,13 @@ final class BlockScrub {
     static List<String> markDamagedBlocks(LeaderTerm leader, Stream<String> blockIds) {
         GroupBackup backup = leader.backup();
         List<String> damagedIds = new ArrayList<>();
-        blockIds.gather(Gatherers.windowFixed(READ_CONCURRENCY)).forEachOrdered(ids -> ids.stream()
-                .map(id -> CompletableFuture.supplyAsync(
-                        () -> Optional.of(id).filter(backup::isBlockDamaged), leader.options().blockExecutor()))
-                .toList()
-                .forEach(read -> read.join().ifPresent(damagedIds::add)));
+        blockIds.gather(Gatherers.windowFixed(READ_CONCURRENCY))
+                .forEachOrdered(ids -> ids.stream()
+                        .map(id -> CompletableFuture.supplyAsync(
+                                () -> Optional.of(id).filter(backup::isBlockDamaged),
+                                leader.options().blockExecutor()))
+                        .toList()
+                        .forEach(read -> read.join().ifPresent(damagedIds::add)));
         for (String id : damagedIds) {
             LOG.error("Block {} of the backup of {} is damaged; check the store", id, backup.groupId());
             backup.putDamageMarker(id);

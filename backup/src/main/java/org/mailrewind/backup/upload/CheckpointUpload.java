@@ -158,7 +158,8 @@ final class CheckpointUpload {
     private Set<String> findDamagedBlocks(Manifest previous) {
         Set<String> damagedIds = new HashSet<>(backup.listDamageMarkers().blockIds());
         if (GroupBackup.listBlockIds(previous).anyMatch(damagedIds::contains)) {
-            damagedIds.addAll(BlockScrub.markDamagedBlocks(leader, GroupBackup.listBlockIds(previous).distinct().filter(id -> {
+            damagedIds.addAll(BlockScrub.markDamagedBlocks(
+                    leader, GroupBackup.listBlockIds(previous).distinct().filter(id -> {
                         leader.checkLeading();
                         checkDiskSpace.run();
                         return !damagedIds.contains(id);

@@ -39,12 +39,7 @@ final class WriteSet {
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
-        if (canListRetiredUids) {
-            return createSelection(addQueuedUids(namedUids)).build();
-        }
-        return createSelection(namedUids)
-                .setUnlistedRanges(view.findUnlistedRanges(getUidRanges()).toProto())
-                .build();
+        return createSelection(addQueuedUids(namedUids)).build();
     }
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
