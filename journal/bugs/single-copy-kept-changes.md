@@ -12,8 +12,12 @@ It is a file beside the directories, because operators import every directory of
 
 **Cost.** The file holds the shard's password hashes until the operator deletes it. A recovery that has lost only flags now warns too.
 
-**What remains.** No command applies the file. An account stores no position of its last change, so a replica with no later verb writes nothing
-(`recovery/kept_data_omits_sole_account_change.py`). Writing the accounts always would warn after every recovery that has lost nothing.
+**A sole account change.** It has no verb, so a replica without a later verb wrote nothing (`recovery/kept_data_omits_sole_account_change.py`). From feature level 5,
+the shard's counters hold the position that follows the last account change. Writing the accounts always would warn after every recovery. Now a needless file
+appears only if a shared account change follows the last shared verb. Rehashing a password is no change.
+
+**What remains.** No command applies the file, and none can be right. Let the survivor have a message without a flag, the lost history flag it, and the user then
+see it unflagged. One user is content and does nothing; another wants the flag back. Both leave the same two histories.
 Mail that a survivor accepted under `--accept-single-copy` is lost with its only disk, which no program can prevent.
 
-**Test.** `ShardReplicaTest.keptChangesHaveTheAccountsAndTheLaterFlagsAndFolders`.
+**Test.** `ShardReplicaTest.keptChangesHaveTheAccountsAndTheLaterFlagsAndFolders` and `accountChangeIsKeptWithoutALaterVerb`.

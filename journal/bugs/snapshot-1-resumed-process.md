@@ -22,3 +22,30 @@ and restarted its replicas without end. `fault-tests/run control` found it. A sk
 
 **Tests.** `RecordedTimesTest` and `RestoredDiskTest.runningReplicaWaitsForEveryVoterIfAPeerHasSeenItsFuture`, which injects the evidence. No real
 virtual machine was reverted.
+
+## The rest: a resumed leader
+
+**Narrowed.** The lagging follower has usually been polled all along, but forgot what the front-ends had seen at the resumed leader's first heartbeat. It now keeps
+an entry of that leader's term. It refuses entries whose commit index is below it, and reports it in its answer to each heartbeat. The leader compares that with its
+commit index, so queued proposals no longer hide the revert.
+
+A first version let the leader compare a front-end's own report with its commit index too. That accuses a leader that was only paused: its successor
+commits and reports entries of the earlier term. A follower that is still in the leader's term has elected no successor, so its report is safe.
+
+**No fix exists for what remains.** L leads, and F is cut off from everyone from time t.
+
+| Execution | Required |
+| --- | --- |
+| L's machine is paused at t. G dies. L resumes, and F's link heals. | Serve: a majority runs and has forgotten nothing. |
+| L is copied with its memory at t. L and G acknowledge an email. G and the front-end die, L is reverted, and F's link heals. | Wait |
+
+L and F hold the same bytes, read the same clocks and receive the same messages in both. Waiting in both would stop a shard at each live migration beside a failed node. A
+generation id of the hypervisor could separate them, but [none is readable](L3-L4-replication-1-backup-shows-a-restore.md) before the resumed threads run. The README lists the case as a limit.
+
+**Test.** `RestoredDiskTest.returningFollowerStopsALeaderThatLacksAWitnessedCommit`, which injects the evidence.
+
+## A clock that is set back across a restart
+
+**Found** as a lead by an independent tester (a model). The peers still held the previous process's last time, which the new one had never recorded. Its replicas
+took that for a revert, and restarted behind the fence. Times up to the highest that a peer reported during the start now prove nothing.
+**Test:** `RestoredDiskTest.timeOfAnEarlierProcessProvesNoRevert`.

@@ -31,6 +31,7 @@ import org.mailrewind.client.proto.Gap;
 import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
+import org.mailrewind.client.proto.SetAlias;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.raft.LocalRaftGroup;
@@ -212,6 +213,30 @@ class ShardReplicaTest extends EmbeddedShard.LocalRaftNode {
                         .singleElement()
                         .asString()
                         .matches(".*\tINBOX\tM\\w+\t.*Flagged");
+            }
+        });
+    }
+
+    @Test
+    void accountChangeIsKeptWithoutALaterVerb() throws IOException {
+        runWithReplica((replica, _) -> {
+            sendRequest(replica, Requests.deliver("shared")).join();
+            long position = replica.read(ShardView::getPosition);
+            stateMachine.keepChangesAfter(position);
+            assertThat(directory.resolve("kept")).doesNotExist();
+            replica.getControlService()
+                    .handle(ControlRequest.newBuilder()
+                            .setSetAlias(SetAlias.newBuilder()
+                                    .setAlias("alias@example.org")
+                                    .setMailbox(ADDRESS))
+                            .build())
+                    .join();
+
+            stateMachine.keepChangesAfter(position);
+
+            try (Stream<Path> files = Files.list(directory.resolve("kept"))) {
+                assertThat(Files.readAllLines(files.findFirst().orElseThrow()))
+                        .contains("alias@example.org\talias\t" + ADDRESS);
             }
         });
     }

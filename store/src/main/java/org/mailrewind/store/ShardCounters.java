@@ -48,6 +48,9 @@ public final class ShardCounters {
     /** Likewise for feature level 5. */
     long lastPositionBelowLevel5;
 
+    /** The position of the verb that follows the last change to an account or an alias, or 0. Stored from feature level 5 on. */
+    long accountChangePosition;
+
     /** Stored from feature level 4 on. */
     long duplicateWindowMs = DuplicateRecord.DEFAULT_WINDOW_MS;
 
@@ -103,6 +106,7 @@ public final class ShardCounters {
         }
         if (counters.featureLevel.isAtLeast(FeatureLevel.RELEASE_0_5)) {
             counters.lastPositionBelowLevel5 = in.readVarint();
+            counters.accountChangePosition = in.readVarint();
         }
         if (in.hasRemaining()) {
             counters.catchUpStage = HistoryGap.CatchUpStage.valueOf(in.readString());
@@ -140,7 +144,7 @@ public final class ShardCounters {
             out.putVarint(lastPositionBelowLevel4).putVarint(duplicateWindowMs);
         }
         if (featureLevel.isAtLeast(FeatureLevel.RELEASE_0_5)) {
-            out.putVarint(lastPositionBelowLevel5);
+            out.putVarint(lastPositionBelowLevel5).putVarint(accountChangePosition);
         }
         if (!gaps.isEmpty()) {
             out.putString(catchUpStage.name()).putVarint(gaps.size());

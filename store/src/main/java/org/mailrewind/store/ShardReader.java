@@ -145,6 +145,11 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return verbCount;
     }
 
+    /** Returns whether an account or an alias has changed since the verb at {@code position}, at feature level 5. */
+    public boolean hasAccountChangeAfter(long position) {
+        return getCounters().accountChangePosition > position;
+    }
+
     /** Returns the position that exactly {@code verbCount} verbs follow. */
     public long findPositionBeforeLastVerbs(long verbCount) {
         long position = getPosition() - verbCount;

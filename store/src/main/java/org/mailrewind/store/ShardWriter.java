@@ -290,6 +290,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         buffer.put(META, Keys.of(Keys.ACCOUNT, account.id()), account.encode());
     }
 
+    /** Notes a change that has no verb, so that a replica which a forced recovery discards keeps its accounts. */
+    public void recordAccountChange() {
+        if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            counters.accountChangePosition = counters.position + 1;
+        }
+    }
+
     public void deleteAlias(MailboxId id) {
         buffer.delete(META, Keys.of(Keys.ACCOUNT, id));
     }

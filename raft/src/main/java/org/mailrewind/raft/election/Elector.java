@@ -24,6 +24,7 @@ import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.fence.RecoveryFence;
 import org.mailrewind.raft.fence.ReplicaReport;
+import org.mailrewind.raft.fence.WitnessedCommits;
 import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.HistoryGuard;
 import org.mailrewind.raft.integrity.StoredIndexes;
@@ -63,8 +64,8 @@ public final class Elector {
     /** After 5 s without a leader, a replica probes once a second, or when a peer probes it. */
     private static final int EAGER_PROBING_TICKS = 50;
 
-    /** A host that runs answers within this time, and may show that a later recovery has abandoned this replica. */
-    private static final int SOLE_VOTER_WAIT_TICKS = 50;
+    /** Within this time, a host or a front-end that runs can show that a later recovery has abandoned this replica. */
+    private static final int CONTINUOUS_WAIT_TICKS = 50;
 
     private static final int SLOW_PROBING_TICKS = 10;
     private static final int MAX_CONTACT_COUNT = 16;
@@ -101,6 +102,9 @@ public final class Elector {
     private final Set<NodeAddress> precedingVoters = new HashSet<>();
 
     private volatile RecoveryFence fence;
+    /** The witnessed entry as of the last moment without a leader. */
+    private volatile LogPosition leaderlessCommit = LogPosition.EMPTY;
+
     private volatile boolean retired;
     private long tick;
     private long rapidProbingEndTick;
@@ -175,7 +179,33 @@ public final class Elector {
     }
 
     private Optional<String> findWitnessObstacle(ReplicaReport own) {
-        return context.witnessedCommits().findObstacle(node.getGroupId(), fence, own);
+        return WitnessedCommits.findObstacle(findWitnessedEntry(own.lastEntry()), fence, own);
+    }
+
+    /** No log of this epoch reaches the result if the disk may be a copy from before a witnessed forced recovery. */
+    private LogPosition findWitnessedEntry(LogPosition lastEntry) {
+        RecoveryFence current = fence;
+        return !current.lifted() && !current.continuous() && hasWitnessedLaterRecovery(lastEntry)
+                ? new LogPosition(Epochs.getLastTerm(Math.max(node.getTerm(), lastEntry.term())), lastEntry.index())
+                : context.witnessedCommits().getEntry(node.getGroupId(), lastEntry);
+    }
+
+    private boolean hasWitnessedLaterRecovery(LogPosition lastEntry) {
+        return lastEntry.index() > 0
+                && getRemoteLeader() == null
+                && context.witnessedCommits()
+                        .hasLaterRecovery(node.getGroupId(), Math.max(node.getTerm(), lastEntry.term()));
+    }
+
+    /**
+     * Returns the index of an entry of {@code term} that was committed before this replica last found a leader, or 0. A leader of
+     * that term with a lower commit index has been deposed, or has resumed from a memory snapshot.
+     */
+    public long getWitnessedCommitIndex(long term) {
+        LogPosition entry = getRemoteLeader() == null
+                ? context.witnessedCommits().getEntry(node.getGroupId(), node.getLastEntry())
+                : leaderlessCommit;
+        return entry.term() == term ? entry.index() : 0;
     }
 
     /** Returns why the fence stays although no voter is missing, in words for an operator. */
@@ -291,7 +321,7 @@ public final class Elector {
                 membership.listAllVoters(),
                 storage.incomplete(),
                 storage.discardedEntry(),
-                storage.committedEntry().max(context.witnessedCommits().getEntry(node.getGroupId(), lastEntry)),
+                storage.committedEntry().max(findWitnessedEntry(lastEntry)),
                 storage.startedEmpty(),
                 List.copyOf(hosts),
                 fence.lifted() && !mayHaveSoleVoter,
@@ -310,12 +340,12 @@ public final class Elector {
                         .setStoredIndex(witnessed.index())
                         .build());
             }
-            recordLeaderContact(null);
+            recordLeaderContact(null, node.getTerm());
             deferCampaign(context.getElectionTicks() / 2);
             return;
         }
-        if (tick >= SOLE_VOTER_WAIT_TICKS && !fence.lifted()) {
-            replaceFence(fence.acceptContinuousSoleVoter(createOwnReport()));
+        if (tick >= CONTINUOUS_WAIT_TICKS && !fence.lifted() && !hasWitnessedLaterRecovery(node.getLastEntry())) {
+            replaceFence(fence.acceptMajorityIfContinuous(createOwnReport()));
         }
         refreshFence(node.getTerm());
         detector.onTick();
@@ -345,10 +375,13 @@ public final class Elector {
         }
     }
 
-    private void recordLeaderContact(@Nullable NodeAddress remoteLeader) {
+    private void recordLeaderContact(@Nullable NodeAddress remoteLeader, long term) {
+        if (getRemoteLeader() == null) {
+            leaderlessCommit = context.witnessedCommits().getEntry(node.getGroupId(), node.getLastEntry());
+        }
         detector.onHeartbeat(remoteLeader);
         if (fence.lifted() && !retired) {
-            context.witnessedCommits().clearEntries(node.getGroupId());
+            context.witnessedCommits().clearEntries(node.getGroupId(), term);
         }
         lastActivityTick = tick;
         failedCampaignCount = 0;
@@ -442,6 +475,9 @@ public final class Elector {
                 fence = fence.withoutContinuity();
             }
             replaceFence(fence.withReport(peer, report, createOwnReport()));
+            if (!fence.lifted() && listAwaitedVoters().isEmpty() && continuity.confirmAfterLongStop()) {
+                replaceFence(fence.withContinuity().withOwnState(createOwnReport()));
+            }
             if (!report.lastEntry().isAtLeast(node.getLastEntry())) {
                 // Typically the deferred follower, which would not get this replica's vote.
                 precedingVoters.remove(peer);
@@ -586,7 +622,7 @@ public final class Elector {
             return false;
         }
         boolean leaderChanged = !sender.equals(getRemoteLeader());
-        recordLeaderContact(sender);
+        recordLeaderContact(sender, term);
         if (leaderChanged) {
             // Opens the connections, as for KEEPALIVE_PROBING_TICKS.
             probePeers();

@@ -24,6 +24,11 @@ public final class Epochs {
         return getEpoch(term) == getEpoch(otherTerm);
     }
 
+    /** Returns the highest term of the epoch of {@code term}, which no election reaches. */
+    public static long getLastTerm(long term) {
+        return ((getEpoch(term) + 1) << EPOCH_SHIFT) - 1;
+    }
+
     /** Returns the number of forced recoveries that preceded {@code term}. */
     public static long countRecoveries(long term) {
         long epoch = getEpoch(term);

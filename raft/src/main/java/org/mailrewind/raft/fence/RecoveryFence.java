@@ -30,8 +30,8 @@ import org.mailrewind.rpc.NodeAddress;
  * incomplete voter counts only together with those of its {@linkplain ReplicaReport#hosts hosts}. A sole voter has no
  * chain to follow, and needs the reports of its own hosts.
  *
- * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, so that replicas which a
- * forced recovery has abandoned do not return to service by restarting together. Its log floor omits the entries of
+ * <p>A continuous replica needs no such argument. It waits only for an unfenced majority, or for {@link
+ * #acceptMajorityIfContinuous}, before which a forced recovery that has abandoned it can show. Its log floor omits the entries of
  * incomplete voters, which may be uncommitted and in no other log.
  *
  * <p>If all other voters are unfenced, their logs hold every committed entry. The replica's own discarded entries are then
@@ -79,6 +79,11 @@ public record RecoveryFence(
     /** Returns the raised fence of a replica that has turned out not to be continuous. Its floors may be too low. */
     public RecoveryFence withoutContinuity() {
         return new RecoveryFence(self, reports, null, false, majoritySuffices, false);
+    }
+
+    /** Returns the raised fence of a replica that has turned out to be continuous. */
+    public RecoveryFence withContinuity() {
+        return new RecoveryFence(self, reports, floors, false, majoritySuffices, true);
     }
 
     /** Returns the fence given the replica's current state. */
@@ -134,18 +139,22 @@ public record RecoveryFence(
 
     /** Returns whether this replica is continuous, and a majority together with one or more unfenced voters. */
     private boolean continuesUnfencedMajority(ReplicaReport own) {
-        // After a resumption, the leader's report may show that this replica holds entries which the group has lost.
-        if (!continuous
-                || isProvenRestored(self, own)
-                || reports.values().stream()
-                        .anyMatch(report ->
-                                report.term() > own.term() && Epochs.isGapBetween(own.term(), report.term()))) {
+        if (!isContinuousWithoutGap(own)) {
             return false;
         }
         List<NodeAddress> voters = findNewestVoters(own);
         int unfencedCount =
                 filterByReport(voters, own, ReplicaReport::isUnfencedAndIntact).size();
         return unfencedCount > 0 && unfencedCount + (voters.contains(self) ? 1 : 0) > voters.size() / 2;
+    }
+
+    /** After a resumption, the leader's report may show that this replica holds entries which the group has lost. */
+    private boolean isContinuousWithoutGap(ReplicaReport own) {
+        return continuous
+                && !isProvenRestored(self, own)
+                && reports.values().stream()
+                        .noneMatch(
+                                report -> report.term() > own.term() && Epochs.isGapBetween(own.term(), report.term()));
     }
 
     /** Returns whether the log of {@code node}, which knows of no loss, ends before an index that it has once synced. */
@@ -225,9 +234,13 @@ public record RecoveryFence(
                 : new RecoveryFence(self, reports, floors, false, true, continuous).withOwnState(own);
     }
 
-    /** Returns the fence that waits for no host if this replica is continuous and the only voter, and otherwise this one. */
-    public RecoveryFence acceptContinuousSoleVoter(ReplicaReport own) {
-        return continuous && findNewestVoters(own).equals(List.of(self)) ? acceptMajority(own) : this;
+    /**
+     * Returns the lifted fence if this replica is continuous and has the best log of an intact majority, and otherwise this
+     * one. It then equals a replica that has never stopped. Each peer still obeys its own fence.
+     */
+    public RecoveryFence acceptMajorityIfContinuous(ReplicaReport own) {
+        RecoveryFence accepted = isContinuousWithoutGap(own) ? acceptMajority(own) : this;
+        return accepted.lifted ? accepted : this;
     }
 
     /** Returns the fence lifted by an operator, who accepts that committed entries may be lost. */

@@ -27,6 +27,10 @@ public final class Continuity {
     private final Set<Long> usedIndexes = ConcurrentHashMap.newKeySet();
     private final Set<Long> usedTimesMs = ConcurrentHashMap.newKeySet();
     private boolean continuous;
+    /** The replica would be continuous, but was stopped for so long that it may have run on another machine. */
+    private boolean awaitsAllVoters;
+    /** The highest time that a peer reported while the fence was raised. A process with another clock may have recorded it. */
+    private volatile long earlierTimeMs;
     /** See {@link RuntimeRecord#findUnfencedTimeMs}. It is {@link Long#MAX_VALUE} unless the continuity is inherited. */
     private long inheritedTimeMs;
 
@@ -34,7 +38,8 @@ public final class Continuity {
         this.runtimeRecord = runtimeRecord;
         this.groupId = groupId;
         OptionalLong unfencedTimeMs = runtimeRecord.findUnfencedTimeMs(groupId);
-        this.continuous = unfencedTimeMs.isPresent();
+        this.awaitsAllVoters = unfencedTimeMs.isPresent() && runtimeRecord.isAfterLongStop(groupId);
+        this.continuous = unfencedTimeMs.isPresent() && !awaitsAllVoters;
         this.inheritedTimeMs = unfencedTimeMs.orElse(Long.MAX_VALUE);
     }
 
@@ -45,7 +50,8 @@ public final class Continuity {
     public synchronized boolean revokeIfContradicted(NodeAddress self, ProbeResponse response) {
         long witnessedTimeMs = response.getStoredIndexes().getRecordedTimesMsOrDefault(self.toString(), 0);
         boolean isClockBehind = response.getTimeMs() - System.currentTimeMillis() > MAX_CLOCK_LAG.toMillis();
-        if (!continuous
+        earlierTimeMs = Math.max(earlierTimeMs, witnessedTimeMs);
+        if (!(continuous || awaitsAllVoters)
                 || inheritedTimeMs == Long.MAX_VALUE
                 || (witnessedTimeMs <= inheritedTimeMs && !isClockBehind)) {
             return false;
@@ -72,8 +78,16 @@ public final class Continuity {
                 && !Epochs.isGapBetween(witnessed.getTerm(), lastEntry.term());
         long timeMs = witnessed.getRecordedTimeMs();
         boolean isNewIndex = lacksEntries && usedIndexes.add(witnessed.getStoredIndex());
-        boolean isNewTime = runtimeRecord.isUnrecordedTime(timeMs) && usedTimesMs.add(timeMs);
+        boolean isNewTime = timeMs > earlierTimeMs && runtimeRecord.isUnrecordedTime(timeMs) && usedTimesMs.add(timeMs);
         return isNewIndex || isNewTime;
+    }
+
+    /** Call it once every voter has answered without contradicting the record. Returns whether the replica has become continuous. */
+    public synchronized boolean confirmAfterLongStop() {
+        boolean isConfirmed = awaitsAllVoters;
+        continuous |= isConfirmed;
+        awaitsAllVoters = false;
+        return isConfirmed;
     }
 
     public synchronized boolean isContinuous() {
@@ -84,6 +98,7 @@ public final class Continuity {
     public synchronized void recordLiftedFence(BooleanSupplier inService) {
         if (inService.getAsBoolean()) {
             continuous = true;
+            awaitsAllVoters = false;
             inheritedTimeMs = Long.MAX_VALUE;
             runtimeRecord.markUnfenced(groupId);
         }
@@ -97,6 +112,7 @@ public final class Continuity {
     /** Notes that the replica has lost entries, or is about to, without knowing which. */
     public synchronized void recordLoss() throws IOException {
         continuous = false;
+        awaitsAllVoters = false;
         runtimeRecord.clearUnfenced(groupId);
     }
 }

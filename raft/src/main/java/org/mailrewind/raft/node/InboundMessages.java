@@ -135,6 +135,7 @@ final class InboundMessages {
         };
         return dispatch(request.getGroupId(), AppendEntriesResponse.class, scheduler, (replica, done) -> {
             if (!admitLeader(replica, request.getTerm())
+                    || request.getCommittedIndex() < replica.elector.getWitnessedCommitIndex(request.getTerm())
                     || !replica.historyGuard.admitEntries(request, () -> request.getTerm() >= replica.node.getTerm())
                     || !admitOverwrite(replica, request)) {
                 return FENCED;
@@ -246,7 +247,9 @@ final class InboundMessages {
                 }
                 boolean acknowledged = replica.elector.onHeartbeat(leader, group.getTerm());
                 answer.setLeaderState(StoredIndexes.findWitnessedState(
-                        replica.storedIndexes.getIndexes(), request.getLeader(), replica.node.getTerm()));
+                                replica.storedIndexes.getIndexes(), request.getLeader(), replica.node.getTerm())
+                        .toBuilder()
+                        .setCommitIndex(replica.elector.getWitnessedCommitIndex(replica.node.getTerm())));
                 if (acknowledged && group.hasStoredIndexes()) {
                     replica.storedIndexes.replaceIndexes(group.getStoredIndexes());
                 }

@@ -264,7 +264,12 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
 
     /** Leaves service if a peer proves that the machine was reverted with its memory. Returns whether it has. */
     boolean stopIfReverted(WitnessedState witnessed) {
-        if (!incomplete && elector.getFence().lifted() && continuity.provesRevert(witnessed, node.getLastEntry())) {
+        // Proposals can lengthen a reverted leader's log. A peer that is still in its term has elected no successor.
+        boolean lacksOwnCommit =
+                witnessed.getCommitIndex() > node.getCommitIndex() && witnessed.getTerm() == node.getLeaderTerm();
+        if (!incomplete
+                && elector.getFence().lifted()
+                && (lacksOwnCommit || continuity.provesRevert(witnessed, node.getLastEntry()))) {
             reverted = true;
             fail(
                     RecoveryAction.RESTART,

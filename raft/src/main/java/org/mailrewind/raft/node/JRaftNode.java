@@ -175,7 +175,7 @@ public final class JRaftNode implements RaftNode {
             LOG.warn(
                     "The data directory is a copy that lacks later writes. The replicas will catch up from their peers.");
             raftDirectory.markRestored();
-        } else if (isCopy && verdict == RuntimeRecord.Verdict.UNKNOWN) {
+        } else if (isCopy && verdict != RuntimeRecord.Verdict.CURRENT) {
             LOG.warn(
                     "The data directory is a copy, and may lack later writes. The replicas will catch up from their peers.");
             raftDirectory.markCopied();

@@ -34,12 +34,7 @@ record VoterReplacement(NodeContext context, Incarnation<?, ?> replica) {
             return;
         }
         Map<NodeAddress, ReplicaReport> reports = probeRunningPeers(membership);
-        Optional<NodeAddress> learner = reports.entrySet().stream()
-                .filter(report -> membership.learners().contains(report.getKey())
-                        && report.getValue().isIntact()
-                        && Epochs.isSameEpoch(report.getValue().term(), replica.node.getTerm()))
-                .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaReport::lastEntry)))
-                .map(Map.Entry::getKey);
+        Optional<NodeAddress> learner = chooseLearner(membership.learners(), reports, replica.node.getTerm());
         if (learner.isEmpty() || membership.voters().stream().anyMatch(reports::containsKey)) {
             return;
         }
@@ -52,6 +47,26 @@ record VoterReplacement(NodeContext context, Incarnation<?, ?> replica) {
             LOG.warn("Group {} resumes with the voters {}", replica.node.getGroupId(), voters);
             replica.node.overrideMembership(Membership.of(voters, learners));
         }
+    }
+
+    /**
+     * The other voter may only be cut off, and run the same step. Both must then choose the same learner, whose one vote decides
+     * between them. So the order is fixed, and a learner that is missing from {@code reports} is not skipped.
+     */
+    static Optional<NodeAddress> chooseLearner(
+            List<NodeAddress> learners, Map<NodeAddress, ReplicaReport> reports, long term) {
+        for (NodeAddress learner : learners.stream()
+                .sorted(Comparator.comparing(NodeAddress::toString))
+                .toList()) {
+            ReplicaReport report = reports.get(learner);
+            if (report == null) {
+                return Optional.empty();
+            }
+            if (report.isIntact() && Epochs.isSameEpoch(report.term(), term)) {
+                return Optional.of(learner);
+            }
+        }
+        return Optional.empty();
     }
 
     private boolean isApplicable(Membership membership) {

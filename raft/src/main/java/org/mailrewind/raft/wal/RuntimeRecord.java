@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -33,6 +34,7 @@ public final class RuntimeRecord implements Closeable {
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
     private static final String POSITION_FILE = "position";
     private static final String UNFENCED_DIRECTORY = "unfenced";
+    private static final String LONG_STOP_SUFFIX = " long-stop";
     /** After a longer stop, the node may have run on another machine meanwhile. */
     private static final Duration MAX_DOWNTIME = Duration.ofMinutes(5);
     /** The wall clock and the monotonic clock diverge if the machine is suspended or reverted, or its clock is set. */
@@ -42,6 +44,8 @@ public final class RuntimeRecord implements Closeable {
     public enum Verdict {
         UNKNOWN,
         CURRENT,
+        /** The log is the recorded one, but the node has been stopped for over {@link #MAX_DOWNTIME}. */
+        LONG_STOPPED,
         RESTORED
     }
 
@@ -112,10 +116,10 @@ public final class RuntimeRecord implements Closeable {
             verdict = judgeLog(previous.get(), logEnd, intact && ranLast);
         }
         Files.deleteIfExists(nodeLink);
-        if (verdict == Verdict.CURRENT) {
+        if (keepsMarkers()) {
             timestampMarkers(previous.orElseThrow());
         }
-        if (verdict != Verdict.CURRENT && previous.isPresent()) {
+        if (!keepsMarkers() && previous.isPresent()) {
             FileUtils.deleteDirectory(previous.get().resolve(UNFENCED_DIRECTORY).toFile());
         }
         listener.onVerdict(verdict);
@@ -133,6 +137,10 @@ public final class RuntimeRecord implements Closeable {
         }
     }
 
+    private boolean keepsMarkers() {
+        return verdict == Verdict.CURRENT || verdict == Verdict.LONG_STOPPED;
+    }
+
     private static Optional<String> readId(Path idFile) throws IOException {
         return Files.exists(idFile)
                 ? ChecksummedFiles.readContent(idFile)
@@ -146,12 +154,15 @@ public final class RuntimeRecord implements Closeable {
         return id;
     }
 
-    /** Writes the previous process's last time into its markers, where a further restart does not advance it. */
+    /** Writes the previous process's last time, and a long stop, into its markers, where a further restart does not change them. */
     private void timestampMarkers(Path recordDirectory) {
         try (DirectoryStream<Path> markers = Files.newDirectoryStream(recordDirectory.resolve(UNFENCED_DIRECTORY))) {
             for (Path marker : markers) {
                 if (Files.size(marker) == 0) {
                     Files.writeString(marker, Long.toString(recordedTimeMs));
+                }
+                if (verdict == Verdict.LONG_STOPPED && !Files.readString(marker).endsWith(LONG_STOP_SUFFIX)) {
+                    Files.writeString(marker, LONG_STOP_SUFFIX, StandardOpenOption.APPEND);
                 }
             }
         } catch (IOException e) {
@@ -175,12 +186,12 @@ public final class RuntimeRecord implements Closeable {
         if (recorded.isAfter(logEnd.sequence(), logEnd.offset())) {
             return Verdict.RESTORED;
         }
-        return mayBeCurrent
-                        && recorded.sequence() == logEnd.sequence()
-                        && downtime.abs().compareTo(MAX_DOWNTIME) < 0
-                        && downtime.minus(monotonicDowntime).abs().compareTo(MAX_CLOCK_DIVERGENCE) < 0
-                ? Verdict.CURRENT
-                : Verdict.UNKNOWN;
+        if (!mayBeCurrent
+                || recorded.sequence() != logEnd.sequence()
+                || downtime.minus(monotonicDowntime).abs().compareTo(MAX_CLOCK_DIVERGENCE) >= 0) {
+            return Verdict.UNKNOWN;
+        }
+        return downtime.abs().compareTo(MAX_DOWNTIME) < 0 ? Verdict.CURRENT : Verdict.LONG_STOPPED;
     }
 
     public synchronized Verdict getVerdict() {
@@ -222,14 +233,28 @@ public final class RuntimeRecord implements Closeable {
      * log, or {@link Long#MAX_VALUE} if this process did.
      */
     public synchronized OptionalLong findUnfencedTimeMs(String groupId) {
-        if (directory == null) {
+        try {
+            return readMarker(groupId).stream()
+                    .map(content -> content.replace(LONG_STOP_SUFFIX, ""))
+                    .mapToLong(time -> time.isEmpty() ? Long.MAX_VALUE : Long.parseLong(time))
+                    .findAny();
+        } catch (NumberFormatException _) {
             return OptionalLong.empty();
         }
+    }
+
+    /** Returns whether the node has been {@link Verdict#LONG_STOPPED} since {@link #markUnfenced} was called for the group. */
+    public synchronized boolean isAfterLongStop(String groupId) {
+        return readMarker(groupId)
+                .map(content -> content.endsWith(LONG_STOP_SUFFIX))
+                .orElse(true);
+    }
+
+    private Optional<String> readMarker(String groupId) {
         try {
-            String content = Files.readString(getMarker(directory, groupId));
-            return OptionalLong.of(content.isEmpty() ? Long.MAX_VALUE : Long.parseLong(content));
-        } catch (IOException | NumberFormatException _) {
-            return OptionalLong.empty();
+            return directory == null ? Optional.empty() : Optional.of(Files.readString(getMarker(directory, groupId)));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 

@@ -134,10 +134,10 @@ class MultipleFaultTest {
         waitForFailure(first, "lost log entries");
     }
 
-    @ParameterizedTest(name = "after a demotion: {0}; the checkpoint is damaged: {1}")
-    @CsvSource({"true, false", "false, true", "true, true"})
-    void uncommittedEntryOfADamagedReplicaDoesNotStopARestartedGroup(boolean isDemoted, boolean isCheckpointDamaged)
-            throws IOException {
+    @ParameterizedTest(name = "after a demotion: {0}; the checkpoint is damaged: {1}; stopped for {2} minutes")
+    @CsvSource({"true, false, 0", "false, true, 0", "true, true, 0", "false, false, 10"})
+    void uncommittedEntryOfADamagedReplicaDoesNotStopARestartedGroup(
+            boolean isDemoted, boolean isCheckpointDamaged, int stopMinutes) throws IOException {
         if (isDemoted) {
             appendAfterDemotion();
         } else {
@@ -157,6 +157,11 @@ class MultipleFaultTest {
         cluster.network.heal();
         appendToStoppedLog(first, "uncommitted");
         damageFile(first.findFile(isCheckpointDamaged ? "state.values" : "0000000000000001.wal"), "acknowledged");
+        if (stopMinutes > 0) {
+            for (Node node : cluster.nodes) {
+                node.lengthenStop(Duration.ofMinutes(stopMinutes));
+            }
+        }
 
         startAll();
 

@@ -12,13 +12,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.raft.GroupStatus;
+import org.mailrewind.raft.fence.Epochs;
 import org.mailrewind.raft.fence.LogPosition;
 import org.mailrewind.raft.integrity.Continuity;
 import org.mailrewind.raft.integrity.StoredIndexes;
@@ -36,9 +39,6 @@ import org.mailrewind.rpc.RpcClient;
 
 /** The evidence that tells a restored disk from a current one. */
 class RestoredDiskTest {
-    /** In the runtime record, the time follows the log's position. */
-    private static final int RECORDED_TIME_OFFSET = Long.BYTES + Integer.BYTES;
-
     enum Evidence {
         RUNTIME_RECORD,
         STORED_INDEXES,
@@ -159,6 +159,64 @@ class RestoredDiskTest {
         assertThat(cluster.waitForLeader()).isEqualTo(first);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "1, 1"})
+    void diskFromBeforeAWitnessedRecoveryWaitsForAnother(int voterCount, int earlierRecoveryCount) throws IOException {
+        startCluster(voterCount);
+        long witnessedTerm = Epochs.createFirstTerm(0) + 1;
+        if (earlierRecoveryCount > 0) {
+            first.kill();
+            new RaftDirectory(first.directory).markRestored();
+            first.start();
+            first.group.forceRecover().join();
+            cluster.append("recovered");
+            // Another epoch with the same number of recoveries.
+            witnessedTerm = first.group.getTerm() ^ (1L << Integer.SIZE);
+        }
+        cluster.nodes.forEach(Node::kill);
+        for (Node node : cluster.nodes) {
+            node.keepsRuntimeRecord = false;
+            node.witnessedCommit = new LogPosition(witnessedTerm, 2);
+            node.start();
+        }
+
+        waitUntil("the failure", () -> first.group.findFailure().orElse("").contains("has seen acknowledged writes"));
+        assertThat(first.group.resumeFromMajority()).isPresent();
+        assertThat(first.group.getStatus().fenced()).isTrue();
+
+        first.group.forceRecover().join();
+        assertThat(cluster.waitForLeader()).isEqualTo(first);
+    }
+
+    @Test
+    void replicaRejoinsALeaderOfItsEpochDespiteAWitnessedRecovery() throws IOException {
+        startCluster(3);
+        third.kill();
+        cluster.append("new");
+        third.keepsRuntimeRecord = false;
+        third.witnessedCommit = new LogPosition(Epochs.createFirstTerm(0) + 1, 2);
+
+        third.start();
+
+        cluster.waitForValues("old", "new");
+    }
+
+    /** The leader stands for one that has resumed from a memory snapshot, and only the follower has been polled. */
+    @Test
+    void returningFollowerStopsALeaderThatLacksAWitnessedCommit() throws IOException {
+        startCluster(3);
+        cluster.waitForMarkerRemoval();
+        Node leader = cluster.waitForLeader();
+        long term = leader.group.getTerm();
+        Node follower = cluster.listOthers(leader).getFirst();
+        follower.kill();
+        follower.witnessedCommit = new LogPosition(term, 1000);
+
+        follower.start();
+
+        waitUntil("the end of the term", () -> leader.group.getTerm() != term || !leader.group.isLeader());
+    }
+
     /** The two running replicas stand for a lagging one and one that has resumed from a memory snapshot. */
     @Test
     void unfencedReplicasElectNoLogThatLacksAWitnessedEntry() throws IOException {
@@ -272,12 +330,61 @@ class RestoredDiskTest {
     }
 
     @Test
-    void currentDisksThatRestartTogetherWaitForEveryVoter() throws IOException {
+    void currentDisksThatRestartTogetherNeedNoThirdVoter() throws IOException {
         startCluster(3);
+        second.kill();
+        cluster.append("acknowledged");
         cluster.nodes.forEach(Node::kill);
         first.start();
         second.start();
-        assertNoLeader(List.of(first, second));
+
+        cluster.append("new");
+        cluster.waitForValues("old", "acknowledged", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reboot", "long stop", "recovery"})
+    void disksThatRestartTogetherWaitForEveryVoterAfter(String event) throws IOException {
+        startCluster(3);
+        cluster.nodes.forEach(Node::kill);
+        switch (event) {
+            case "reboot" -> second.keepsRuntimeRecord = false;
+            case "long stop" -> {
+                second.lengthenStop(Duration.ofMinutes(10));
+                second.start();
+                second.kill();
+            }
+            default ->
+                cluster.nodes.forEach(node -> node.witnessedCommit = new LogPosition(Epochs.createFirstTerm(0), 2));
+        }
+        first.start();
+        second.start();
+
+        // Continuous replicas proceed after 5 s.
+        assertThat(LeaderHandOver.waitUntil(() -> !second.group.getStatus().fenced(), Duration.ofSeconds(7)))
+                .isFalse();
+    }
+
+    @Test
+    void timeOfAnEarlierProcessProvesNoRevert() throws IOException {
+        RuntimeRecord record = new RuntimeRecord(root, new NodeAddress("node", 1));
+        try (var _ = WriteAheadLog.open(
+                root.resolve("log"), 1 << 16, record, _ -> {}, (_, _) -> {}, new SimpleMeterRegistry())) {
+            record.refreshTime();
+            Continuity continuity = new Continuity(record, TestCluster.GROUP);
+            long earlierTimeMs = System.currentTimeMillis() + 3_600_000;
+            ProbeResponse.Builder response = ProbeResponse.newBuilder();
+            response.getStoredIndexesBuilder().putRecordedTimesMs("node:1", earlierTimeMs);
+            continuity.revokeIfContradicted(new NodeAddress("node", 1), response.build());
+
+            assertThat(LongStream.of(earlierTimeMs - 1000, earlierTimeMs, earlierTimeMs + 1)
+                            .filter(timeMs -> continuity.provesRevert(
+                                    WitnessedState.newBuilder()
+                                            .setRecordedTimeMs(timeMs)
+                                            .build(),
+                                    LogPosition.EMPTY)))
+                    .containsExactly(earlierTimeMs + 1);
+        }
     }
 
     private static void restoreNode(Node node, Path backup, Evidence evidence) throws IOException {
@@ -348,7 +455,7 @@ class RestoredDiskTest {
                 .toRealPath();
         byte[] recordBackup = Files.readAllBytes(record);
         ByteBuffer content = ChecksummedFiles.readContent(record).orElseThrow();
-        long recordedTimeMs = content.getLong(content.position() + RECORDED_TIME_OFFSET);
+        long recordedTimeMs = content.getLong(content.position() + TestCluster.RECORDED_TIME_OFFSET);
         second.start();
         ProbeRequest probe = ProbeRequest.newBuilder()
                 .setGroupId(TestCluster.GROUP)
@@ -387,7 +494,7 @@ class RestoredDiskTest {
         Path record = first.getRuntimeDirectory().resolve(first.address + "/position");
         ByteBuffer stored = ChecksummedFiles.readContent(record).orElseThrow();
         ByteBuffer content = ByteBuffer.allocate(stored.remaining()).put(stored);
-        content.putLong(RECORDED_TIME_OFFSET, content.getLong(RECORDED_TIME_OFFSET) - 30_000);
+        content.putLong(TestCluster.RECORDED_TIME_OFFSET, content.getLong(TestCluster.RECORDED_TIME_OFFSET) - 30_000);
         ChecksummedFiles.writeContent(record, content.array());
 
         first.start();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.mailrewind.raft.RaftGroup;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.checkpoint.GroupDirectory;
 import org.mailrewind.raft.fence.LogPosition;
+import org.mailrewind.raft.wal.ChecksummedFiles;
 import org.mailrewind.raft.wal.RuntimeRecord;
 import org.mailrewind.rpc.InMemoryNetwork;
 import org.mailrewind.rpc.NodeAddress;
@@ -35,6 +37,9 @@ final class TestCluster implements AutoCloseable {
     static final Duration NO_DEMOTION = Duration.ofHours(1);
 
     static final int LOG_BYTES = 256 << 10;
+
+    /** In the runtime record, the wall-clock time follows the log's position, and precedes the monotonic time. */
+    static final int RECORDED_TIME_OFFSET = Long.BYTES + Integer.BYTES;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     static final long DISK_RESERVE_BYTES = 1 << 20;
@@ -193,6 +198,17 @@ final class TestCluster implements AutoCloseable {
             waitUntil(
                     "the runtime record of " + address,
                     () -> Files.exists(getRuntimeDirectory().resolve(address + "/unfenced/" + GROUP)));
+        }
+
+        /** Changes the runtime record as if the node had stopped earlier by {@code duration}. */
+        void lengthenStop(Duration duration) throws IOException {
+            Path record = getRuntimeDirectory().resolve(address + "/position");
+            ByteBuffer stored = ChecksummedFiles.readContent(record).orElseThrow();
+            ByteBuffer content = ByteBuffer.allocate(stored.remaining()).put(stored);
+            int nanosOffset = RECORDED_TIME_OFFSET + Long.BYTES;
+            content.putLong(RECORDED_TIME_OFFSET, content.getLong(RECORDED_TIME_OFFSET) - duration.toMillis());
+            content.putLong(nanosOffset, content.getLong(nanosOffset) - duration.toNanos());
+            ChecksummedFiles.writeContent(record, content.array());
         }
 
         boolean isRunning() {

@@ -135,6 +135,7 @@ final class ControlCommands {
                 shard.createMailbox(
                         new StoredAccount(id, address.value(), account.getPasswordHash(), "", request.getBatchId()),
                         account.getQuotaBytes());
+                shard.recordAccountChange();
                 createdCount++;
             } else {
                 checkActiveMailbox(existing, address);
@@ -170,6 +171,7 @@ final class ControlCommands {
         if (request.hasQuotaBytes()) {
             mailbox.setQuotaBytes(request.getQuotaBytes());
         }
+        shard.recordAccountChange();
     }
 
     /** Returns whether the hash was replaced. A deleted mailbox counts, because an undo can restore it. */
@@ -202,6 +204,7 @@ final class ControlCommands {
         } else {
             shard.putAccount(new StoredAccount(id, alias.value(), "", new Address(request.getMailbox()).value(), 0));
         }
+        shard.recordAccountChange();
     }
 
     /** A repeat gets the first outcome, even if an undo has restored the mailbox or it has been created since. */

@@ -25,9 +25,9 @@ import org.mailrewind.store.StoredMailbox;
  * mailboxes that have changed after {@code position}. It skips damaged rows.
  */
 record ChangeDump(ShardReader shard, long position, Writer output) {
-    /** Writes nothing if no verb follows {@code position}. An account records no time of change, so all are included. */
+    /** Writes nothing if no verb or account change follows {@code position}. An account records no time of change, so all are included. */
     static void writeChangesAfter(ShardReader shard, long position, Path file) throws IOException {
-        if (shard.countVerbsAfter(position) == 0) {
+        if (shard.countVerbsAfter(position) == 0 && !shard.hasAccountChangeAfter(position)) {
             return;
         }
         DurableFiles.createDirectories(file.resolveSibling(""));

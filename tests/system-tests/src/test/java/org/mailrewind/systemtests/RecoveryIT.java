@@ -45,6 +45,8 @@ class RecoveryIT {
         Path damagedDirectory = getDataDirectory("storage1");
         Path emptiedDirectory = getDataDirectory("storage2");
         killTogether("storage1", "storage2", "storage3");
+        simulateReboot(damagedDirectory);
+        simulateReboot(emptiedDirectory);
         cluster.startNode("storage1");
         cluster.startNode("storage2");
         waitForProblem("recovery fence until every voter is back; start storage3, or run `cluster resume`");
@@ -172,7 +174,9 @@ class RecoveryIT {
         String faultyFilter = cluster.setFilter("discard;");
         cluster.deliver(mailbox, "discarded");
         cluster.waitUntilHealthy();
-        Path keptDirectory = getDataDirectory("storage1").resolve("shards/kept");
+        Path firstDirectory = getDataDirectory("storage1");
+        Path thirdDirectory = getDataDirectory("storage3");
+        Path keptDirectory = firstDirectory.resolve("shards/kept");
         waitUntil("storage3 has the email", () -> containsText(getDataDirectory("storage3"), "Subject: discarded"));
         killTogether("storage3");
         cluster.runUndo(faultyFilter, "keep;");
@@ -188,6 +192,8 @@ class RecoveryIT {
         try (Transcript session = cluster.openImap(mailbox)) {
             session.runImap("SELECT INBOX");
             killTogether("storage1", "storage2");
+            simulateReboot(firstDirectory);
+            simulateReboot(thirdDirectory);
             cluster.startNode("storage1");
             cluster.startNode("storage3");
             for (List<String> source : List.of(List.of("coordinator", "storage1"), List.of("0", "storage3"))) {
@@ -279,6 +285,11 @@ class RecoveryIT {
     private Path getDataDirectory(String name) throws IOException {
         return Path.of(
                 cluster.getStatus().getNode(name).json().path("data_directory").asText());
+    }
+
+    /** Makes the next start find no record of the stopped node's log in shared memory. */
+    private static void simulateReboot(Path dataDirectory) throws IOException {
+        Files.delete(dataDirectory.resolve("raft/log/id"));
     }
 
     /** Leaves the survivors no time to demote a node. */
