@@ -14,7 +14,7 @@ since the log goes on.
 **Cost.** One more copy in memory of each logged byte, until its sync. A disk that fails now and then returns to service
 each time.
 
-**Still open.**
+**Limits.**
 
 - A damaged replica that is one uncommitted entry ahead, after a reboot of all nodes, waits for `cluster resume`, which loses
   nothing. No general fix exists (`damaged_log_with_uncommitted_entry_stops_shard.py`). In a second execution, follower B is copied just

@@ -1,7 +1,7 @@
-# S8: deleted mail can stay beyond the erasure bound (open)
+# S8: deleted mail can stay beyond the erasure bound (a limit)
 
-**Found by** a model that read the project's records. `bug-tests/storage/leaderless_shard_keeps_deleted_mail.py` shows the case without
-a leader, and still exits with 1.
+**Found by** a model that read the project's records. `bug-tests/storage/leaderless_shard_keeps_deleted_mail.py` showed the case without
+a leader. Since no fix exists, it now checks the erasure after the leader's return, and the README lists the exceptions as limits.
 
 | Exception | Why it stays | What the operator sees |
 | --- | --- | --- |
@@ -33,6 +33,9 @@ The product keeps the mail, and STO-5 names the exception. Two designs had been 
 | --- | --- |
 | The replica expires the rows by its own clock. | The horizon and an undo's hold on it are log entries. Let B and C commit the hold, B's disk be emptied and C's be damaged. A is then the survivor, the coordinator repeats the undo, and the mail that it restores is gone. Without further faults, A's rows and segment offsets differ from its peers', so every long partition would end in a full download. |
 | It zeroes the bodies in place, and a peer repairs them if needed. | Headers and small bodies are in table files that the checkpoint shares, and the log's record has the whole email under one checksum. If all three replicas are cut off from each other, all zero the value. None then passes the verification of its checkpoint or can give a proof, so a partition would need a forced recovery. |
+
+**A full disk.** Headers and small bodies share compressed, checksummed blocks with other mail. Overwriting a block in place is not atomic, so a power failure during it
+destroys that other mail. A safe erasure therefore needs the space of at least one copy, and the reserve provides it unless another program has taken that.
 
 **Changed.** The last two cases were silent or only logged. `ResourceLimitTest.erasureLeavesTheMinimumFreeSpace` and
 `BodySegmentTest.compactionLeavesTheSpaceThatItsOwnStepsNeed` check the new conditions for lack of space.

@@ -30,8 +30,9 @@ recovery. Sending each shard's number of gaps with the commit is exact, but ever
 
 **Fix.** The number of the coordinator's recoveries orders the two without a clock. A commit and a filter carry that number, and a gap stores
 the one of its catch-up. A gap with a higher number was caught up by a coordinator that may have lost the command, so the range ends there.
-An adopted snapshot uses the number of its adoption, less one. After two recoveries of the coordinator, the first with a slow clock, it can
-therefore get the second gap's position. The adopted commit still ends at the first.
+An adopted snapshot first used the number of its adoption, less one. After two recoveries of the coordinator, the first with a slow clock, it
+therefore got the second gap's position. From feature level 5, a shard stores the number with each snapshot and reports it
+(`ForcedRecoveryTest.adoptedSnapshotGetsTheFirstOfTwoRecoveriesDespiteASlowClock`, `CommandsTest.adoptedSnapshotKeepsTheRecoveryEpochOfItsCreation`). Earlier snapshots keep the estimate.
 
 **Tests.** `ForcedRecoveryTest.adoptedCommitEndsAtTheFirstRecoveryAfterItsEpochDespiteASlowClock` and
 `cancellationUntilAnAdoptedPointEndsAtTheRecoveryDespiteASlowClock`, and `CommandsTest.adoptedCommitKeepsTheRecoveryEpochOfItsStart`, failed

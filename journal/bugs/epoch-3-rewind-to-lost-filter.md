@@ -24,3 +24,18 @@ The times still decide after a resume, and if the survivor restarts between its 
 
 `ForcedRecoveryTest.filterVersionOrdersAFilterAndARecoveryWithASlowClock` covers epoch-5. Its script needs five nodes, so that the coordinator
 can resume while the shard cannot, and a majority of slow clocks.
+
+## The rest of epoch-5: a resume
+
+A resume often has no coordinator to ask. In `slow_clock_at_resume_moves_rewind_to_filter.py` the gap took the time of the shard's last entry, which precedes the filter.
+
+**Fix.** A gap whose own entry is over a second older than the shard's time has no usable time. From feature level 5, it follows every filter up to the one that is
+active at its catch-up. If the coordinator runs at the gap, the catch-up comes within a second, as an ordinary activation does, so passing the version with the command was not built.
+
+**Cost.** With such a clock, a filter that is really set between the gap and the catch-up starts its undo at the gap, which is too early.
+
+**No fix exists for a smaller error.** The shard's hosts stop at time 0, and meet no coordinator before 30. In one execution the filter is set at 10, and they resume at 20 with
+clocks that are 15 behind. In another they resume at 5 with right clocks, and the filter is set at 10. All files and messages are equal, and the undo must cancel a write just after the resume
+only in the first. The README lists it under wrong clocks.
+
+**Test.** `HistoryGapTest.gapWithAClockThatIsBehindFollowsTheFiltersUpToItsCatchUp`.

@@ -7,10 +7,13 @@ commit needs from it, so it never received that one.
 
 **Fix.** The leader also requires entries of such a follower while it lacks the configuration and at most 1,000 entries.
 
-**Cost, and what remains.** Those entries use the follower's reserve, or up to 64 MiB of its preallocated log. If it is further behind, the membership changes,
-but the old replica stays, and the shard counts as moving, until the full node gets space or is drained.
+**Cost.** Those entries use the follower's reserve, or up to 64 MiB of its preallocated log.
 
-The script's `drain` case still fails, although no shard moves any more. Three shards can leave the drained node only for the full one, and the planner
-refuses that destination. Its `add-node` case passed alone; beside two other clusters on four cores its moves ended too, but 4 mailboxes then refused mail.
+**A follower that is further behind** never confirmed the configuration, so the old replica stayed. The planner now moves such a member too, if another node has space.
 
-**Tests.** `LeaderProgressTest.followerWithoutDiskSpaceDoesNotBlockAMove`; `history/leader_full_follower_blocks_moves.py`.
+**A drain without a destination cannot end.** In the script's `drain` case, three shards can leave the drained node only for the full one. Ending the drain would
+leave them two replicas. `cluster status` now says why it waits. The script first demanded the end; it now demands that the other moves end, that the status names
+the obstacle, and that the drain ends once the disk has space.
+
+**Tests.** `LeaderProgressTest.followerWithoutDiskSpaceDoesNotBlockAMove`, `FullNodePlacementTest.fullMemberThatCannotConfirmAMoveIsReplaced` and
+`ClusterDiagnosisTest.drainWithoutADestinationIsAProblem`; `history/leader_full_follower_blocks_moves.py`.

@@ -32,8 +32,12 @@ for the blocked entry. It now needs only the quorum's confirmation, as reads do.
 the race is real: a leader with almost no space waits for one election timeout before it hands over, so that it does not choose
 a follower that has just run out too.
 
-**Limits.** If the leader changes while no replica can apply a committed entry, reads wait for space: the new leader cannot
-know whether that entry was acknowledged. A write that still fails after a minute with free space rebuilds the replica.
+**full-disk.** If the leader changed while no replica could apply a committed entry, reads waited for space: the new leader cannot
+know whether that entry was acknowledged. Each node now holds a `BallastFile`, which only such a leader deletes. Releasing it at the first failed write would
+hand the space to the program that is still filling the disk. It costs 16 MiB per node, and helps once until the reserve is free again. The tests are
+`FullDiskTest.newLeaderReleasesTheBallastIfItCannotApplyAnEarlierEntry` and `storage/failover_on_full_disks_stops_reads.py`.
+
+**Limits.** A write that still fails after a minute with free space rebuilds the replica.
 
 ## Tests
 

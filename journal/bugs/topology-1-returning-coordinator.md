@@ -19,10 +19,13 @@ Below feature level 3, a recovered coordinator's topology does not win, so a mov
 it is reported as conflicting until an operator discards it. It does not run, because as a sole voter it would lead.
 Scripts that recovered a shard before the coordinator now use the other order. Those that need a write before the catch-up freeze the coordinator's node.
 
-**Open (topology-2).** In `abandoned_recovery_keeps_its_topology.py` the old majority resumes, and the survivor returns. Its replicas are discarded,
+**topology-2.** In `abandoned_recovery_keeps_its_topology.py` the old majority resumes, and the survivor returns. Its replicas are discarded,
 but its topology has the higher generation, so it adopts no other. By reading, a node that misses a heartbeat can fetch that topology too.
 The coordinator could raise its own generation when it hears of a higher one, but an outdated coordinator would then displace a recovered one.
-The raise must follow the operator's discard, which needs a new coordinator command.
+So the raise follows the operator's discard: `cluster force-recover` logs `outrank_topology` with the highest epoch that a node reports, from feature level 5.
+It renews each placement's epoch, or the survivor would defer the new topology. The generation then counts a recovery that the coordinator's term lacks, so the topology stores that
+difference; otherwise the next real recovery would raise nothing. The test is `CommandsTest.topologyOutranksAnAbandonedOneAndYieldsToTheNextRecovery`.
+If the running nodes adopt the survivor's topology first, it wins, as that of any recovery does.
 
 **Tests.** `returning_coordinator_deletes_recovered_shard.py` failed before the fix and passes.
 `RecoveryTest.shardThatMayHaveMovedIsRefusedWithoutTheCoordinator` and `GroupHostTest.mailIsKeptBeforeTheDeletionIfTheLeaderHasNoGap` fail

@@ -2,7 +2,8 @@
 """One node with a full disk blocks the moves between other nodes (REP-15). Needs root.
 
 Trigger:  four nodes; another file leaves 60 MiB on the disk of storage1, while mail arrives.
-          drain:     storage2 is drained.
+          drain:     storage2 is drained. The shards that storage1 lacks have no other destination, so the status must say that the drain
+                     waits. It must end once that file is deleted.
           add-node:  the empty storage4 is added, as `cluster status` advises.
           two-disks: storage1 has only 1 MiB, and storage2 falls below its reserve. The empty storage4 is added, and storage2 is drained.
 Expected: the moves end, or in two-disks all mailboxes accept mail again, as they do in release 0.4.0.
@@ -79,6 +80,15 @@ def reproduce(options) -> str | None:
             return is_placed and not get_status(cluster)["moving_shards"]
 
         log_progress("the moves start")
+        if options.scenario == "drain" and not options.control:
+            def awaits_only_space() -> bool:
+                status = get_status(cluster)
+                return (not status["moving_shards"] and not set(list_shards(cluster, "storage2")) & set(list_shards(cluster, "storage1"))
+                        and any(problem.startswith("the drain of storage2 waits") for problem in status["problems"]))
+
+            if not poll_until(awaits_only_space, MOVE_TIMEOUT_SECONDS):
+                return f"the possible moves have not ended, or the status names no obstacle: {get_status(cluster)['problems']}"
+            (get_data_directory(cluster, "storage1") / "filler").unlink()
         has_ended = poll_until(have_moves_ended, MOVE_TIMEOUT_SECONDS)
         stopped.set()
         status = get_status(cluster)

@@ -49,6 +49,8 @@ def reproduce_bug(options: argparse.Namespace) -> str | None:
         time.sleep(1)
         cluster.kill_nodes("storage1", "storage2")
         for name in ("storage1", "storage3"):
+            # As after a reboot, the node then finds no record of its log, and waits for every voter.
+            (cluster.directory / "data" / name / "raft/log/id").unlink()
             cluster.start_node(name)
         for name in ("storage1", "storage3"):
             wait_until(lambda: cluster.send_request(name, "GET", "/healthz")[0] == 200, 60, f"the start of {name}")

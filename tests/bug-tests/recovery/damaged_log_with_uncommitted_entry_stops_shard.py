@@ -4,7 +4,8 @@
 Trigger:  the followers are frozen, and the leader logs a command that gets no reply. All three machines reboot, and an earlier
           record of the leader's log is damaged. With --control, nothing is damaged. In the scenario `same-boot`, only the
           processes restart.
-Expected: the shard accepts mail within 20 s.
+Expected: the shard accepts mail within 20 s, and has every email. After a reboot it must first wait for `cluster resume`, since a
+          restored follower may have acknowledged that entry.
 Got:      it waits for an operator.
 """
 
@@ -23,7 +24,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster()
         cluster.create_mailboxes([ADDRESS])
-        cluster.deliver_emails(ADDRESS, "committed", 3)
+        subjects = cluster.deliver_emails(ADDRESS, "committed", 3)
         leader = wait_until(lambda: cluster.find_leader(0), 30, "a leader")
         log_directory = cluster.get_data_directory(leader) / "raft/log"
         with cluster.open_session(ADDRESS) as session:
@@ -44,8 +45,13 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                 cluster.simulate_reboot(number)
             cluster.start_node(number)
         wait_until(lambda: all(map(cluster.get_readiness, (1, 2, 3))), 90, "the nodes to start")
+        if arguments.scenario == "rebooted" and not arguments.control:
+            if poll_until(lambda: cluster.try_deliver(ADDRESS, "before-resume") == 250, 10, 1):
+                return "the shard serves although only the damaged log had its last entry"
+            cluster.resume_cluster()
         if poll_until(lambda: cluster.try_deliver(ADDRESS, "after-restart") == 250, 20, 1):
-            return None
+            missing = sorted(subjects - set(cluster.read_inbox(ADDRESS).values()))
+            return f"the emails {missing} are lost" if missing else None
         return f"no email is accepted for 20 s: {cluster.describe_status()}"
 
 

@@ -3,7 +3,7 @@
 
 Trigger:  storage2 and storage3 are killed, and storage2 starts again. With --control, storage3 starts too.
           rebooted: storage2's machine reboots meanwhile.
-Expected: the shard accepts mail within 30 s.
+Expected: the shard accepts mail within 30 s. After a reboot it must wait, since the disk may be restored, until `cluster resume`.
 Got:      it waits for storage3 or for `cluster resume`.
 """
 
@@ -24,6 +24,11 @@ def run_scenario(arguments):
             cluster.simulate_reboot(2)
         for number in (2, 3) if arguments.control else (2,):
             cluster.start_node(number)
+        if arguments.scenario == "rebooted" and not arguments.control:
+            cluster.wait_until_leaderless(1, 2)
+            if poll_until(lambda: cluster.try_deliver(ADDRESS, "before-resume") == 250, 8, 1):
+                return "the shard serves with a rebooted disk that no other replica confirms"
+            cluster.resume_cluster()
         if poll_until(lambda: cluster.try_deliver(ADDRESS, "after-restart") == 250, 30, 1):
             return None
         return f"no email is accepted for 30 s: {cluster.describe_status()}"

@@ -32,8 +32,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(3)
         set_filter(cluster, "keep;")
         cluster.kill_nodes(1, 2)
-        cluster.start_node(1)
-        cluster.start_node(3)
+        cluster.start_after_reboot(1, 3)
         cluster.wait_until_leaderless(1, 3)
         stale_group = None if arguments.control else {"shard": "0", "coordinator": "coordinator"}[arguments.scenario]
         for group in ("coordinator", "0"):

@@ -46,7 +46,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         if not arguments.control:
             cluster.restore_data_directory(2, cluster.directory / "backup")
         cluster.start_node(2)
-        cluster.start_node(3)
+        cluster.start_after_reboot(3)
         cluster.wait_until_leaderless(2, 3)
         if not cluster.resume_cluster():
             return None

@@ -41,8 +41,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(3)
         cluster.run_command("undo", "run", "--to", "snapshot:before", "--cancel-client", "127.0.0.1", "--yes")
         cluster.kill_nodes(1, 2)
-        cluster.start_node(1)
-        cluster.start_node(3)
+        cluster.start_after_reboot(1, 3)
         cluster.wait_until_leaderless(1, 3)
         recover_group(cluster, "coordinator", 1)
         with recover_shard_before_catch_up(cluster, 0, 3) if not arguments.control else contextlib.nullcontext():

@@ -42,8 +42,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.read_inbox(ADDRESS)
         time.sleep(1)
         cluster.kill_nodes(1, 2, 3)
-        for number in (1, 2):
-            cluster.start_node(number)
+        cluster.start_after_reboot(1, 2)
         wait_until(lambda: all(cluster.get_status(number).get("leaderless_shards") for number in (1, 2)), 60, "the nodes")
         time.sleep(3)
         for number in (1, 2, 3):

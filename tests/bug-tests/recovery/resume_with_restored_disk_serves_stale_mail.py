@@ -44,7 +44,7 @@ def run_scenario(arguments):
             cluster.restore_data_directory(2, cluster.directory / "backup",
                                            RESTORE_METHODS_BY_SCENARIO[arguments.scenario])
         cluster.start_node(2)
-        cluster.start_node(3)
+        cluster.start_after_reboot(3)
         cluster.wait_until_leaderless(2, 3)
         if arguments.scenario == "block-level" and not arguments.control:
             serves_copy = cluster.resume_cluster() and set(cluster.read_inbox(ADDRESS).values()) == {"first"}

@@ -29,8 +29,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.kill_nodes(3)
         cluster.run_command("undo", "commit")
         cluster.kill_nodes(1, 2)
-        cluster.start_node(1)
-        cluster.start_node(3)
+        cluster.start_after_reboot(1, 3)
         cluster.wait_until_leaderless(1, 3)
         for group, number in (("coordinator", 1 if arguments.control else 3), ("0", 1)):
             cluster.run_command("cluster", "force-recover", "--accept-data-loss", "--group", group, "--from", f"storage{number}")

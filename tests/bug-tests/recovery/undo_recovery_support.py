@@ -34,8 +34,7 @@ def stop_shards(cluster: Cluster) -> list[int]:
 def restart_without_quorum(cluster: Cluster) -> None:
     """Leaves the current storage1 and the stale storage3 running, without a leader."""
     cluster.kill_nodes(1, 2)
-    cluster.start_node(1)
-    cluster.start_node(3)
+    cluster.start_after_reboot(1, 3)
     cluster.wait_until_leaderless(1, 3)
 
 

@@ -66,11 +66,21 @@ public final class BackupService implements AutoCloseable {
                 new NodeRestore(options.store(), options.directory(), agent, raft, shards)::prepareReplicas);
         shards.setBackupValues((shard, pointer) -> new ValueSearch(
                         new ClusterBackup(options.store(), agent.getTopology().getInstallationId()).getGroup(shard),
-                        pointer)
+                        pointer,
+                        options.directory().resolve(UUID.randomUUID().toString()),
+                        this::checkSpaceForValueSearch,
+                        checkpoint -> shards.findCheckpointPointer(shard, pointer, checkpoint))
                 .findValue());
         new CommitWitness(options.store(), agent.getTopology().getInstallationId(), raft).reportCommits();
         uploads = new UploadService(options.store(), options.retention(), options.lagFile(), agent, raft);
         timer.scheduleWithFixedDelay(this::deleteIdleCopies, 1, 1, TimeUnit.MINUTES);
+    }
+
+    private void checkSpaceForValueSearch(long sizeBytes) {
+        if (raft.measureAvailableBytes() < sizeBytes) {
+            throw new BackupException(
+                    "the search of the backup needs " + sizeBytes + " bytes above storage.disk_reserve");
+        }
     }
 
     public double getLagSeconds() {

@@ -189,6 +189,13 @@ public final class ShardHost implements AutoCloseable {
         resources.backupValues = backupValues;
     }
 
+    /** Returns the pointer that the row with the value at {@code pointer} has in {@code checkpoint}, which needs no segment file. Blocks. */
+    public Optional<ValuePointer> findCheckpointPointer(int shard, ValuePointer pointer, Path checkpoint) {
+        ShardReplica replica = getReplica(shard);
+        return replica.read(view -> view.findValueOwner(pointer))
+                .flatMap(owner -> replica.getDatabase().findCheckpointPointer(checkpoint, owner));
+    }
+
     /** Makes each led shard exceed the bounds of {@code witness}. Call it before the first replica starts. */
     public void setRenewalWitness(RenewalWitness witness) {
         nodeRenewals = new NodeRenewals(witness, System::nanoTime);

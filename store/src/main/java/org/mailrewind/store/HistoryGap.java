@@ -25,7 +25,8 @@ import org.mailrewind.store.kv.Encoder;
  * @param renewsUidValidity whether each folder gets a new UIDVALIDITY; otherwise it skips UIDs and MODSEQs
  * @param catchUpEpoch the number of the coordinator's forced recoveries before it completed the catch-up after the gap, or
  *     {@link #PENDING_EPOCH}
- * @param precedingFilterVersion a version that the coordinator had accepted before the gap, or zero
+ * @param precedingFilterVersion a version that the coordinator had accepted before the gap, zero, or {@link
+ *     #PENDING_FILTER_VERSION}
  */
 public record HistoryGap(
         long term,
@@ -58,6 +59,9 @@ public record HistoryGap(
     }
 
     static final long SKIPPED_MODSEQ_COUNT = 1L << 32;
+
+    /** The clock was provably behind at the gap, so every filter that is accepted before the catch-up counts as earlier. */
+    static final long PENDING_FILTER_VERSION = Long.MAX_VALUE;
 
     private static final long PENDING_EPOCH = Long.MAX_VALUE;
     private static final long MIN_SKIPPED_POSITION_COUNT = 1 << 30;
@@ -107,12 +111,16 @@ public record HistoryGap(
     }
 
     HistoryGap limitTime(long maxTimeMs) {
-        return copyWith(Math.min(timeMs, maxTimeMs), catchUpEpoch);
+        return copyWith(Math.min(timeMs, maxTimeMs), catchUpEpoch, precedingFilterVersion);
+    }
+
+    HistoryGap withPrecedingFilterVersion(long version) {
+        return copyWith(timeMs, catchUpEpoch, version);
     }
 
     /** A coordinator whose replica has missed recoveries has a lower count, although its new commands follow this gap. */
     HistoryGap completeCatchUp(long recoveryEpoch) {
-        return copyWith(timeMs, Math.min(catchUpEpoch, recoveryEpoch));
+        return copyWith(timeMs, Math.min(catchUpEpoch, recoveryEpoch), precedingFilterVersion);
     }
 
     public boolean awaitsCatchUp() {
@@ -127,7 +135,7 @@ public record HistoryGap(
         return !awaitsCatchUp() && catchUpEpoch > recoveryEpoch;
     }
 
-    private HistoryGap copyWith(long newTimeMs, long newCatchUpEpoch) {
+    private HistoryGap copyWith(long newTimeMs, long newCatchUpEpoch, long newFilterVersion) {
         return new HistoryGap(
                 term,
                 lastIndex,
@@ -140,7 +148,7 @@ public record HistoryGap(
                 skippedUidCount,
                 skippedUidValidityCount,
                 newCatchUpEpoch,
-                precedingFilterVersion);
+                newFilterVersion);
     }
 
     private static long chooseSkip(Random random, long minCount) {

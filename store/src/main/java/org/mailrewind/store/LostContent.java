@@ -125,13 +125,16 @@ public final class LostContent {
 
     /**
      * Replaces the body or chunk that has the value by {@code intactRanges} and placeholders, without reading it or any other value. Returns false
-     * if the value has moved, or none of {@code emails} exists any longer.
+     * if the value has moved, or none of {@code emails} exists any longer. An unpublished upload is deleted instead, so that its email is sent again.
      */
     static boolean replaceValue(
             WriteBuffer rows, ValuePointer pointer, List<Email> emails, List<IntactRange> intactRanges) {
         Owner owner = BodySegmentTable.findOwner(rows, pointer);
         if (owner == null || !pointer.equals(rows.findPointer(owner.family(), owner.key()))) {
             return false;
+        }
+        if (UploadTable.isChunkKey(owner.key()) && UploadTable.deleteIfUnpublished(rows, owner.key())) {
+            return true;
         }
         LostContent content = new LostContent(rows, _ -> intactRanges);
         boolean replaced = false;

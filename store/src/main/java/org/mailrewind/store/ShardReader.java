@@ -272,6 +272,18 @@ public abstract sealed class ShardReader permits ShardView, ShardWriter {
         return readOptionalVarint(in);
     }
 
+    /** Returns the number of the coordinator's forced recoveries before the snapshot's creation, if that is stored. */
+    public OptionalLong findSnapshotRecoveryEpoch(String name) {
+        byte[] value = rows.get(META, getSnapshotKey(name));
+        if (value == null) {
+            return OptionalLong.empty();
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        readOptionalVarint(in);
+        return in.hasRemaining() ? OptionalLong.of(in.readVarint()) : OptionalLong.empty();
+    }
+
     public OptionalLong findSnapshotPosition(String name) {
         byte[] value = rows.get(META, getSnapshotKey(name));
         return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());

@@ -97,6 +97,16 @@ public final class ShardView extends ShardReader implements AutoCloseable {
         return BodySegmentTable.findOwner(rows, pointer) != null;
     }
 
+    public boolean isUploadChunk(ValuePointer pointer) {
+        return findValueOwner(pointer)
+                .filter(owner -> UploadTable.isChunkKey(owner.key()))
+                .isPresent();
+    }
+
+    public Optional<BodySegmentTable.Owner> findValueOwner(ValuePointer pointer) {
+        return Optional.ofNullable(BodySegmentTable.findOwner(rows, pointer));
+    }
+
     /** Returns what the other row of a body still holds, if {@code damagedValue} is lost and that row is intact. */
     public List<IntactRange> readIntactRanges(ValuePointer pointer, byte[] damagedValue) {
         boolean isTextLost = isBodyRow(pointer);

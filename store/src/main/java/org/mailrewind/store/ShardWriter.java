@@ -5,10 +5,12 @@ import static org.mailrewind.store.kv.Family.STATE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
     private static final byte[] COUNTERS_KEY = Keys.start(Keys.COUNTERS).build();
     /** Bounds the time that one correction command occupies the apply thread. */
     private static final int MAX_CORRECTED_ROW_COUNT = 1000;
+
+    /** Synchronized nodes' times differ by less. */
+    private static final long MAX_CLOCK_SKEW_MS = 1000;
 
     private static final int MAX_CACHED_RECORD_COUNT = 16;
 
@@ -151,6 +156,26 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         counters.gaps = Stream.concat(counters.gaps.stream(), Stream.of(gap)).toList();
         counters.position = gap.endPosition();
         recentWrites = new RecentWrites(counters.position);
+    }
+
+    /** Call it after {@link #addGap} if a catch-up follows. A gap whose entry is older than the shard's time has no usable time. */
+    public void deferFilterOrderIfClockIsBehind() {
+        if (getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
+                && counters.timeMs - entryTimeMs > MAX_CLOCK_SKEW_MS
+                && counters.gaps.getLast().precedingFilterVersion() == 0) {
+            List<HistoryGap> gaps = new ArrayList<>(counters.gaps);
+            gaps.add(gaps.removeLast().withPrecedingFilterVersion(HistoryGap.PENDING_FILTER_VERSION));
+            counters.gaps = List.copyOf(gaps);
+        }
+    }
+
+    /** Places the gaps of {@link #deferFilterOrderIfClockIsBehind} after the filter {@code activeVersion}. */
+    public void resolveFilterOrder(long activeVersion) {
+        counters.gaps = counters.gaps.stream()
+                .map(gap -> gap.precedingFilterVersion() == HistoryGap.PENDING_FILTER_VERSION
+                        ? gap.withPrecedingFilterVersion(activeVersion)
+                        : gap)
+                .toList();
     }
 
     public void setCatchUpStage(HistoryGap.CatchUpStage stage) {
@@ -325,11 +350,13 @@ public final class ShardWriter extends ShardReader implements AutoCloseable {
         }
     }
 
-    /** Names {@code position}. {@code acceptedMs} is the coordinator's time of the snapshot, or zero below feature level 3. */
-    public void putSnapshot(String name, long position, long acceptedMs) {
+    /** Names {@code position}. {@code acceptedMs} is the coordinator's time of the snapshot, or zero below feature level 3.
+     * {@code recoveryEpoch} is the number of the coordinator's forced recoveries before it, and empty below level 5. */
+    public void putSnapshot(String name, long position, long acceptedMs, OptionalLong recoveryEpoch) {
         Encoder row = new Encoder().putVarint(position);
         if (acceptedMs != 0) {
             row.putVarint(acceptedMs);
+            recoveryEpoch.ifPresent(row::putVarint);
         }
         buffer.put(META, getSnapshotKey(name), row.build());
     }

@@ -110,6 +110,25 @@ public final class UploadTable {
         }
     }
 
+    /** Returns whether {@code bodyKey} is that of an upload's chunk. */
+    static boolean isChunkKey(byte[] bodyKey) {
+        return bodyKey[Long.BYTES] == Keys.UPLOAD_CHUNK || bodyKey[Long.BYTES] == Keys.SHARED_CHUNK;
+    }
+
+    /** Deletes the upload that has the chunk with {@code chunkKey}, unless it is published. Returns whether it did. */
+    static boolean deleteIfUnpublished(Rows rows, byte[] chunkKey) {
+        UploadTable uploads = new UploadTable(
+                rows,
+                chunkKey[Long.BYTES] == Keys.SHARED_CHUNK ? null : new MailboxId(new Decoder(chunkKey).readFixed()));
+        long uploadId = Keys.decode(chunkKey).readOrdered();
+        Upload upload = uploads.find(uploadId);
+        if (upload == null || upload.isPublished()) {
+            return false;
+        }
+        uploads.delete(uploadId, upload.chunkCount());
+        return true;
+    }
+
     private void deleteChunk(byte[] key) {
         rows.delete(BODIES, key);
         rows.delete(ATTACHMENTS, key);

@@ -243,7 +243,42 @@ final class ClusterDiagnosis {
                         + slowness.getCause() + "; " + consequence + " until it recovers; check its machine"));
     }
 
+    private void checkGenerations() {
+        List<String> names = survey.listReportsOfLaterGeneration().stream()
+                .map(report -> report.getDescription().getName())
+                .toList();
+        if (!names.isEmpty()) {
+            problems.add(
+                    "the topology on " + String.join(", ", names) + " follows a forced recovery that the coordinator"
+                            + " lacks; if that lasts, see `cluster force-recover`");
+        }
+    }
+
+    /** A drain neither reduces a group's replicas nor copies one to a full disk. */
+    private void checkDrain(Node node) {
+        List<Integer> destinations = Topologies.listStorageNodes(topology).stream()
+                .filter(other -> !other.getDraining())
+                .filter(other -> survey.findReport(other)
+                        .filter(report -> report.getDiskShortage().isEmpty() && !report.getLacksDownloadSpace())
+                        .isPresent())
+                .map(Node::getId)
+                .toList();
+        List<Integer> groups = Topologies.listHostedGroups(topology, node.getId()).stream()
+                .filter(group -> {
+                    List<Integer> replicas =
+                            Topologies.getPlacement(topology, group).getReplicasList();
+                    return replicas.contains(node.getId()) && replicas.containsAll(destinations);
+                })
+                .toList();
+        if (!groups.isEmpty()) {
+            problems.add("the drain of " + node.getDescription().getName() + " waits, because no running node with disk"
+                    + " space can take " + describeGroups(groups) + "; free some space, or start or add a node");
+        }
+    }
+
     private void checkPlacement() {
+        checkGenerations();
+        topology.getNodesList().stream().filter(Node::getDraining).forEach(this::checkDrain);
         Topologies.findGroupsSharingZones(topology)
                 .forEach((zone, groups) -> warnings.add("zone " + zone + " holds two or more replicas of "
                         + describeGroups(groups) + ", which its loss would stop; run storage nodes in "

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.mailrewind.coordinator.node.NodeMethods;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.Node;
 import org.mailrewind.coordinator.proto.NodeReport;
@@ -180,6 +181,17 @@ final class ClusterSurvey {
                 .filter(replica ->
                         replica.report().getLeader() && replica.report().getTerm() == latestTerm)
                 .findFirst();
+    }
+
+    /** Returns the reports of the nodes whose topology is of a later generation than that of the coordinator's leader. */
+    List<NodeReport> listReportsOfLaterGeneration() {
+        long generation = findLeader(Topologies.COORDINATOR_GROUP)
+                .flatMap(leader -> findReport(leader.node()))
+                .map(report -> LostPlacements.getGeneration(report.getEpoch()))
+                .orElse(Long.MAX_VALUE);
+        return reportsByName.values().stream()
+                .filter(report -> LostPlacements.getGeneration(report.getEpoch()) > generation)
+                .toList();
     }
 
     /** Returns whether a group has a leader, and every required replica is up, votes and has caught up. */

@@ -27,6 +27,8 @@ record Recovery(
     static boolean isNeeded(ClusterSurvey survey, int group, boolean acceptsSingleCopy) {
         return survey.findLeader(group)
                 .map(leader -> !listConflictingReplicas(survey, group).isEmpty()
+                        || (group == Topologies.COORDINATOR_GROUP
+                                && !survey.listReportsOfLaterGeneration().isEmpty())
                         || (acceptsSingleCopy && leader.report().getDefersWrites()))
                 .orElseGet(() -> !survey.listMissingNodes(group).isEmpty() || survey.hasFailedReplica(group));
     }

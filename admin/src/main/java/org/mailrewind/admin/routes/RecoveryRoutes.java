@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,13 +26,16 @@ import org.mailrewind.client.proto.DiscardedHistory;
 import org.mailrewind.coordinator.node.NodeMethods;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.AcceptSingleCopyRequest;
+import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.DiscardHistoryRequest;
 import org.mailrewind.coordinator.proto.DiscardHistoryResponse;
 import org.mailrewind.coordinator.proto.ForceRecoverRequest;
 import org.mailrewind.coordinator.proto.ForceRecoverResponse;
+import org.mailrewind.coordinator.proto.NodeReport;
 import org.mailrewind.coordinator.proto.ResumeRequest;
 import org.mailrewind.coordinator.proto.Subject;
 import org.mailrewind.coordinator.state.Names;
+import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,10 +167,28 @@ public record RecoveryRoutes(Backend backend, RpcClient rpc, RpcClient idempoten
         ObjectNode result = Json.createObject();
         if (apply) {
             addLostAccountChanges(result, recover(request, recoveries, acceptsSingleCopy));
+            if (groups.contains(Topologies.COORDINATOR_GROUP)) {
+                outrankAbandonedTopology(request, survey);
+            }
         }
         return result.put("applied", apply)
                 .put("risk", RISK + (acceptsSingleCopy ? SINGLE_COPY_RISK : DEFERRAL_RISK) + UID_VALIDITY_RISK)
                 .set("groups", Json.toArray(recoveries, recovery -> describeRecovery(survey, recovery)));
+    }
+
+    /** A node keeps the highest epoch, so it would otherwise never take another topology of the coordinator that continues. */
+    private void outrankAbandonedTopology(Request request, ClusterSurvey survey) throws InterruptedException {
+        OptionalLong epoch = survey.listReportsOfLaterGeneration().stream()
+                .mapToLong(NodeReport::getEpoch)
+                .max();
+        if (epoch.isPresent()
+                && Topologies.getFeatureLevel(survey.getTopology()).isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            backend.submit(
+                    request,
+                    Command.newBuilder()
+                            .setIdempotencyKey("outrank " + epoch.getAsLong())
+                            .setOutrankTopology(epoch.getAsLong()));
+        }
     }
 
     private static ObjectNode describeRecovery(ClusterSurvey survey, Recovery recovery) {

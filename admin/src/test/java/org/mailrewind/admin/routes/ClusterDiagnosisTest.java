@@ -93,6 +93,18 @@ class ClusterDiagnosisTest {
     }
 
     @Test
+    void drainWithoutADestinationIsAProblem() {
+        topology.getShardsBuilderList().forEach(shard -> shard.clearReplicas().addAllReplicas(List.of(1, 3, 4)));
+        topology.getNodesBuilder(0).setDraining(true);
+        assertThat(diagnoseCluster().getProblems()).isEmpty();
+
+        diskShortagesByNodeId = Map.of(2, "the shortage");
+
+        assertThat(diagnoseCluster().getProblems())
+                .anyMatch(problem -> problem.startsWith("the drain of storage1 waits"));
+    }
+
+    @Test
     void coordinatorReplicasAreComparedAtTheSameIndex() {
         StateDigest first = StateDigest.newBuilder().setIndex(7).build();
         StateDigest second =

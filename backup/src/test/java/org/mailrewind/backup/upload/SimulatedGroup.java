@@ -43,6 +43,7 @@ final class SimulatedGroup {
     long nowMs = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     long monotonicMs;
     long term;
+    Map<String, String> segmentsByName = Map.of();
     FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     private final Path directory;
@@ -177,8 +178,9 @@ final class SimulatedGroup {
                     .map(command -> command + "\n")
                     .collect(Collectors.joining());
             List<CheckpointManifest.File> files = new ArrayList<>();
-            for (Map.Entry<String, String> file :
-                    new TreeMap<>(Map.of("state", state, "table", "node " + node)).entrySet()) {
+            Map<String, String> contentsByName = new TreeMap<>(Map.of("state", state, "table", "node " + node));
+            contentsByName.putAll(segmentsByName);
+            for (Map.Entry<String, String> file : contentsByName.entrySet()) {
                 byte[] content = file.getValue().getBytes(StandardCharsets.UTF_8);
                 Files.write(links.resolve(file.getKey()), content);
                 CRC32C checksum = new CRC32C();

@@ -32,6 +32,10 @@ import picocli.CommandLine.Parameters;
 @Command(name = "cluster", description = "Run a local cluster, and manage the nodes of any cluster.")
 final class ClusterCommands extends BaseCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** A node that answers may learn of a drain a few heartbeats late. */
+    private static final int MAX_OUTDATED_POLL_COUNT = 10;
+
     private static final String NAME_DESCRIPTION = "A node from `cluster status`.";
 
     @Command(
@@ -171,11 +175,16 @@ final class ClusterCommands extends BaseCommand {
             throws IOException, InterruptedException {
         JsonNode status = getClient().post(Resource.of("cluster", "nodes", name, "drain"), Json.createObject());
         JsonNode node = findNode(status, name);
+        int activePollCount = 0;
         double initialReplicaCount = Math.max(1, node.path("replicas").asInt());
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
             while (!background
                     && !node.isMissingNode()
                     && !node.path("membership").asText().equals("drained")) {
+                activePollCount = node.path("membership").asText().equals("draining") ? 0 : activePollCount + 1;
+                if (activePollCount > MAX_OUTDATED_POLL_COUNT) {
+                    throw new IOException("`cluster add-node` has ended the drain of " + name);
+                }
                 int replicaCount = node.path("replicas").asInt();
                 progress.update(
                         "draining",

@@ -86,11 +86,13 @@ final class CatchUpTask implements ShardTask {
         state.getSnapshotsList().reversed().stream()
                 .filter(snapshot -> snapshot.getCompletedMs() != 0)
                 .limit(MAX_SNAPSHOT_COUNT)
-                .forEach(snapshot -> addSnapshot(request, snapshot));
+                .forEach(snapshot -> addSnapshot(request, state, snapshot));
         return ControlRequest.newBuilder().setCatchUp(request);
     }
 
-    private static void addSnapshot(CatchUp.Builder request, Snapshot snapshot) {
+    private static void addSnapshot(CatchUp.Builder request, CoordinatorState state, Snapshot snapshot) {
+        States.findCreationEpoch(state, snapshot)
+                .ifPresent(epoch -> request.putSnapshotRecoveryEpochs(snapshot.getName(), epoch));
         request.putSnapshotTimesMs(snapshot.getName(), snapshot.getOrigin().getTimeMs());
         if (!snapshot.getIsAdopted() && snapshot.getRecoveryEpoch() != 0) {
             request.addReplacingSnapshots(snapshot.getName());
@@ -185,7 +187,8 @@ final class CatchUpTask implements ShardTask {
                 .filter(snapshot -> !snapshot.getIsAdopted()
                         || lastStatus.getSnapshotTimesMsOrDefault(snapshot.getName(), 0)
                                 <= snapshot.getOrigin().getTimeMs())
-                .forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName()));
+                .forEach(snapshot -> lost.removeSnapshotTimesMs(snapshot.getName())
+                        .removeSnapshotRecoveryEpochs(snapshot.getName()));
         lost.clearOperations().addAllOperations(LostOperations.listLost(state, lastStatus));
         return lost.getSnapshotTimesMsCount() > 0
                         || lost.getOperationsCount() > 0

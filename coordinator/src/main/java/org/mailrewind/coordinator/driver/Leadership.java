@@ -248,7 +248,7 @@ final class Leadership {
         Topology stored = storedTopology.get();
         Topology logged = environment.state().get().getTopology();
         Topology newest = stored.getEpoch() > logged.getEpoch() ? stored : logged;
-        long recoveryCount = RaftGroup.getRecoveryEpoch(group.getTerm());
+        long recoveryCount = RaftGroup.getRecoveryEpoch(group.getTerm()) + newest.getAbandonedRecoveryCount();
         if (Topologies.getFeatureLevel(newest).isAtLeast(FeatureLevel.RELEASE_0_3)
                 && LostPlacements.precedesRecovery(logged, recoveryCount)) {
             logCommand(

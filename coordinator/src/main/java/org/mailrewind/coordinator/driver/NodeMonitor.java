@@ -43,6 +43,9 @@ final class NodeMonitor {
     private final long rebuildDelayMs;
     private final long startedMs;
     private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+    /** By node id, the last heartbeat with the description that the topology has. */
+    private final Map<Integer, Long> confirmationTimesMs = new HashMap<>();
+
     private final SilenceTracker silenceTracker;
     private final SlowNodeDetector storageDetector = new SlowNodeDetector();
     private final SlowNodeDetector frontendDetector = new SlowNodeDetector();
@@ -74,8 +77,8 @@ final class NodeMonitor {
             description.clearSievePort().clearSocketmapPort();
         }
         Node node = indexNodes().get(getKey(report.getDescription()));
+        long nowMs = environment.scheduler().getMonotonicMs();
         if (node != null) {
-            long nowMs = environment.scheduler().getMonotonicMs();
             if (report.hasSilences()) {
                 silenceTracker.mergeSilences(node.getId(), report.getSilences());
             }
@@ -97,10 +100,20 @@ final class NodeMonitor {
                 description.setZone(node.getDescription().getZone());
             }
         }
-        if (node == null || !node.getDescription().equals(description.build())) {
+        if (node != null && node.getDescription().equals(description.build())) {
+            confirmationTimesMs.put(node.getId(), nowMs);
+        } else if (node == null || !isFrontendRunning(node, nowMs)) {
             // If this is lost, the next heartbeat repeats it.
             var _ = environment.log().apply(Command.newBuilder().setDescribeNode(description));
         }
+    }
+
+    /** Two front-ends with one name would otherwise replace each other's description, and so the topology, at each heartbeat. */
+    private boolean isFrontendRunning(Node node, long nowMs) {
+        Long confirmedMs = confirmationTimesMs.get(node.getId());
+        return node.getDescription().getRole() == NodeRole.NODE_ROLE_FRONTEND
+                && confirmedMs != null
+                && nowMs - confirmedMs < DOWN_TIMEOUT_MS;
     }
 
     /** Adds the verdicts on slow and silent nodes, and the assigned leaders, to the response to {@code report}. */
@@ -253,6 +266,7 @@ final class NodeMonitor {
         heartbeats
                 .keySet()
                 .retainAll(topology.getNodesList().stream().map(Node::getId).collect(Collectors.toSet()));
+        confirmationTimesMs.keySet().retainAll(heartbeats.keySet());
         for (Node node : Topologies.listStorageNodes(topology)) {
             Heartbeat heartbeat = heartbeats.get(node.getId());
             long silentMs = silenceTracker.getSilentMs(node.getId(), nowMs);

@@ -5,6 +5,7 @@ import org.mailrewind.client.proto.ControlRequest;
 import org.mailrewind.client.proto.ControlResponse;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.Snapshot;
+import org.mailrewind.coordinator.state.States;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ record SnapshotTask(Snapshot snapshot, Environment environment) implements Shard
     @Override
     public ControlRequest.Builder createRequest(int shard) {
         ControlRequest.Builder request = ControlRequest.newBuilder().setCreateSnapshot(snapshot.getName());
+        States.findCreationEpoch(environment.state().get(), snapshot).ifPresent(request::setSnapshotRecoveryEpoch);
         long timeMs = snapshot.getOrigin().getTimeMs();
         return snapshot.getIsAdopted()
                 ? request.setAdoptedSnapshotMs(timeMs).setAdoptionRecoveryEpoch(snapshot.getRecoveryEpoch())

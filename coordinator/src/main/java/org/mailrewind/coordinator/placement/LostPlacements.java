@@ -34,7 +34,7 @@ public final class LostPlacements {
 
     /** Returns whether the epoch of {@code logged} precedes the last of the coordinator's {@code recoveryCount} recoveries. */
     public static boolean precedesRecovery(Topology logged, long recoveryCount) {
-        return (getGeneration(logged.getEpoch()) >> TIME_BITS) < Math.min(recoveryCount, MAX_RECOVERY_COUNT);
+        return countRecoveries(logged.getEpoch()) < Math.min(recoveryCount, MAX_RECOVERY_COUNT);
     }
 
     /** Returns {@code topology} with the first epoch of a new generation. */
@@ -44,6 +44,26 @@ public final class LostPlacements {
         return topology.toBuilder()
                 .setEpoch(Math.max(generation, getGeneration(topology.getEpoch()) + 1) << COUNTER_BITS)
                 .build();
+    }
+
+    private static long countRecoveries(long epoch) {
+        return getGeneration(epoch) >> TIME_BITS;
+    }
+
+    /**
+     * Returns the successor of {@code topology} that replaces the one with {@code abandonedEpoch} on every node, placements included.
+     *
+     * @param recoveryCount the forced recoveries of the coordinator that has {@code topology}
+     */
+    public static Topology outrankEpoch(Topology topology, long abandonedEpoch, long recoveryCount) {
+        long epoch = (getGeneration(abandonedEpoch) + 1) << COUNTER_BITS;
+        Topology.Builder raised = topology.toBuilder()
+                .setEpoch(epoch)
+                .setAbandonedRecoveryCount(Math.max(0, countRecoveries(epoch) - recoveryCount));
+        raised.getShardsBuilderList().stream()
+                .filter(placement -> placement.getChangedEpoch() != Topologies.INITIAL_EPOCH)
+                .forEach(placement -> placement.setChangedEpoch(epoch));
+        return raised.build();
     }
 
     /** Returns the shards whose placement in {@code lost} is later than the one that {@code recovered} has. */

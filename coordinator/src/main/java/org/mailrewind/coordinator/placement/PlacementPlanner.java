@@ -103,6 +103,7 @@ public final class PlacementPlanner {
         final GroupCondition condition;
         final List<Host> replicas = new ArrayList<>();
         boolean moving;
+        boolean awaitsConfirmation;
 
         Group(int number, GroupCondition condition) {
             this.number = number;
@@ -152,6 +153,8 @@ public final class PlacementPlanner {
                 group.moving = true;
                 group.replicas.getLast().incomingCount++;
             }
+            group.awaitsConfirmation =
+                    placement.getDepartingCount() > 0 && group.condition == GroupCondition.UNCONFIRMED;
             groups.add(group);
         }
     }
@@ -241,7 +244,8 @@ public final class PlacementPlanner {
         }
         Host incoming = group.moving ? group.replicas.getLast() : null;
         for (Host replica : List.copyOf(group.replicas)) {
-            if (replica.leaving || (replica == incoming && replica.full)) {
+            // A full member may accept no entry, so the former replicas would wait for its confirmation without end.
+            if (replica.leaving || (replica.full && (replica == incoming || group.awaitsConfirmation))) {
                 findDestination(group, replica).ifPresent(destination -> moveReplica(group, replica, destination));
             }
         }

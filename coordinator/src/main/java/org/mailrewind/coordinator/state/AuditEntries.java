@@ -71,6 +71,7 @@ final class AuditEntries {
                     STEP_ENDED,
                     DESCRIBE_NODE,
                     REGISTER_BACKUP_STORE,
+                    OUTRANK_TOPOLOGY,
                     UPDATE_PLACEMENT,
                     RAISE_FEATURE_LEVEL,
                     KIND_NOT_SET -> Optional.empty();

@@ -1,6 +1,8 @@
 package org.mailrewind.coordinator.state;
 
+import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Filter;
@@ -101,16 +103,18 @@ final class Catalog {
     }
 
     /** Lists a snapshot that a shard has, and that a recovery has dropped from this log. It gets the latest time of any shard. */
-    void adoptSnapshot(String name, long timeMs) {
+    void adoptSnapshot(String name, long timeMs, @Nullable Long creationEpoch) {
+        Snapshot.Builder creation = Snapshot.newBuilder();
+        Optional.ofNullable(creationEpoch).ifPresent(creation::setCreationRecoveryEpoch);
         States.findSnapshot(state, name)
                 .filter(known -> known.getIsAdopted() && known.getOrigin().getTimeMs() < timeMs)
                 .ifPresent(known -> state.setSnapshots(
                         state.getSnapshotsList().indexOf(known),
                         known.toBuilder()
+                                .mergeFrom(creation.build())
                                 .setOrigin(known.getOrigin().toBuilder().setTimeMs(timeMs))));
         if (States.findSnapshot(state, name).isEmpty() && state.getSnapshotsCount() < MAX_SNAPSHOT_COUNT) {
-            state.addSnapshots(Snapshot.newBuilder()
-                    .setName(name)
+            state.addSnapshots(creation.setName(name)
                     .setIsAdopted(true)
                     .setRecoveryEpoch(States.getRecoveryEpoch(state))
                     .setOrigin(origin.toBuilder().setActor("recovery").setTimeMs(timeMs)));

@@ -225,6 +225,7 @@ public final class Commands {
             case DRAIN_NODE -> nodes.drain(command.getDrainNode());
             case REMOVE_NODE -> nodes.remove(command.getRemoveNode());
             case REPLACE_BACKUP_STORE -> nodes.replaceBackupStore(command.getReplaceBackupStore());
+            case OUTRANK_TOPOLOGY -> nodes.outrankTopology(command.getOutrankTopology());
             case RECORD_ACTION -> {}
             case REFUSE -> throw new RefusedException(command.getRefuse());
             case WITHDRAW_ACTION -> AuditEntries.withdraw(state, command.getWithdrawAction());
@@ -232,7 +233,11 @@ public final class Commands {
             case BOOTSTRAP -> nodes.bootstrap(command.getBootstrap());
             case ADOPT_FROM_SHARD -> {
                 CatchUpStatus shard = command.getAdoptFromShard();
-                new TreeMap<>(shard.getSnapshotTimesMsMap()).forEach(catalog::adoptSnapshot);
+                new TreeMap<>(shard.getSnapshotTimesMsMap())
+                        .forEach((name, timeMs) -> catalog.adoptSnapshot(
+                                name,
+                                timeMs,
+                                shard.getSnapshotRecoveryEpochsMap().get(name)));
                 LostOperations.adoptOperations(state, shard);
                 LostUndos lostUndos = new LostUndos(state, origin);
                 lostUndos.adoptDirectives(shard.getUndosList());

@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.state;
 import java.util.Optional;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.CoordinatorState;
 import org.mailrewind.coordinator.proto.Node;
@@ -29,6 +30,13 @@ final class NodeCommands {
     void bootstrap(Topology stored) {
         if (stored.getEpoch() > topology.getEpoch()) {
             state.setTopology(stored);
+        }
+    }
+
+    /** Does nothing unless {@code abandonedEpoch} is of a later generation. */
+    void outrankTopology(long abandonedEpoch) {
+        if (LostPlacements.getGeneration(abandonedEpoch) > LostPlacements.getGeneration(topology.getEpoch())) {
+            state.setTopology(LostPlacements.outrankEpoch(topology, abandonedEpoch, States.getRecoveryEpoch(state)));
         }
     }
 

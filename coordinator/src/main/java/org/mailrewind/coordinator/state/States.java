@@ -3,6 +3,7 @@ package org.mailrewind.coordinator.state;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.coordinator.placement.Topologies;
@@ -157,5 +158,16 @@ public final class States {
 
     static <T> Optional<T> findFirst(List<T> items, Predicate<T> predicate) {
         return items.stream().filter(predicate).findFirst();
+    }
+
+    /** Returns the number of the coordinator's forced recoveries before the creation of {@code snapshot}, if the shards can store it. */
+    public static OptionalLong findCreationEpoch(CoordinatorState state, Snapshot snapshot) {
+        if (!hasFeatureLevel(state, FeatureLevel.RELEASE_0_5)) {
+            return OptionalLong.empty();
+        }
+        if (snapshot.hasCreationRecoveryEpoch()) {
+            return OptionalLong.of(snapshot.getCreationRecoveryEpoch());
+        }
+        return snapshot.getIsAdopted() ? OptionalLong.empty() : OptionalLong.of(snapshot.getRecoveryEpoch());
     }
 }

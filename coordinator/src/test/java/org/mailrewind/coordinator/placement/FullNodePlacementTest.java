@@ -58,4 +58,21 @@ class FullNodePlacementTest {
         assertThat(placement.getReplicasList()).containsExactly(1, 2, 5);
         assertThat(placement.getDepartingList()).containsExactlyInAnyOrder(3, 4);
     }
+
+    @Test
+    void fullMemberThatCannotConfirmAMoveIsReplaced() {
+        Topology topology = createTopology().toBuilder()
+                .setShards(
+                        0,
+                        Placement.newBuilder().addAllReplicas(List.of(1, 2, 4)).addDeparting(3))
+                .build();
+        Observations observations =
+                new Observations(Set.of(1, 2, 3, 4, 5), Set.of(), Set.of(1), _ -> GroupCondition.UNCONFIRMED);
+
+        Placement placement =
+                PlacementPlanner.plan(topology, observations).orElseThrow().getPlacementsOrThrow(0);
+
+        assertThat(placement.getReplicasList()).containsExactlyInAnyOrder(2, 4, 5);
+        assertThat(placement.getDepartingList()).containsExactlyInAnyOrder(1, 3);
+    }
 }

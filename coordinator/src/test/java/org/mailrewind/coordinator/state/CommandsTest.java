@@ -31,6 +31,7 @@ import org.mailrewind.client.proto.ShardOperation;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.coordinator.placement.InitialTopology;
+import org.mailrewind.coordinator.placement.LostPlacements;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.ChangeUndo;
 import org.mailrewind.coordinator.proto.Command;
@@ -45,6 +46,7 @@ import org.mailrewind.coordinator.proto.Origin;
 import org.mailrewind.coordinator.proto.SetNotice;
 import org.mailrewind.coordinator.proto.StepResult;
 import org.mailrewind.coordinator.proto.StepSummary;
+import org.mailrewind.coordinator.proto.Topology;
 import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.proto.UndoAction;
 import org.mailrewind.coordinator.proto.UndoGoal;
@@ -897,6 +899,39 @@ class CommandsTest extends CommandsFixture {
                 Repair.newBuilder().addCancelledOperations(1).build()));
 
         assertThat(response.hasFailure()).isEqualTo(isRefused);
+    }
+
+    @Test
+    void adoptedSnapshotKeepsTheRecoveryEpochOfItsCreation() {
+        bootstrapCluster();
+
+        submit(Command.newBuilder()
+                .setRecoveryEpoch(3)
+                .setAdoptFromShard(CatchUpStatus.newBuilder()
+                        .putSnapshotTimesMs("lost", 5_000)
+                        .putSnapshotRecoveryEpochs("lost", 1)));
+
+        assertThat(States.findCreationEpoch(state, state.getSnapshots(0))).hasValue(1);
+    }
+
+    @Test
+    void topologyOutranksAnAbandonedOneAndYieldsToTheNextRecovery() {
+        bootstrapCluster();
+        Topology.Builder founded = state.getTopology().toBuilder().setEpoch(2);
+        founded.getShardsBuilder(0).setChangedEpoch(2);
+        submit(Command.newBuilder().setBootstrap(founded));
+        Topology.Builder abandoned = LostPlacements.raiseEpoch(state.getTopology(), 1, timeMs).toBuilder();
+        abandoned.getShardsBuilder(0).setChangedEpoch(abandoned.getEpoch());
+
+        submit(Command.newBuilder().setOutrankTopology(abandoned.getEpoch()));
+
+        Topology raised = state.getTopology();
+        assertThat(raised.getEpoch()).isGreaterThan(abandoned.getEpoch());
+        assertThat(LostPlacements.listShards(raised, abandoned.build())).isEmpty();
+        assertThat(LostPlacements.precedesRecovery(raised, raised.getAbandonedRecoveryCount()))
+                .isFalse();
+        assertThat(LostPlacements.precedesRecovery(raised, 1 + raised.getAbandonedRecoveryCount()))
+                .isTrue();
     }
 
     @Test

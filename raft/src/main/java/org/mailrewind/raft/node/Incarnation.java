@@ -427,6 +427,9 @@ final class Incarnation<A, R> implements StateMachineDriver.Listener, Checkpoint
         } else if (diskFullRetrier.isWaiting()) {
             // This leader cannot start to serve before its state machine has applied the earlier entries.
             handOverIfDiskIsLow(current);
+            if (context.disk().isLow()) {
+                context.ballast().requestRelease();
+            }
         } else if (startupBacklog.isApplying()) {
             // Only the longest log can win the first election, but a peer that has started earlier may be ready.
             context.applyMonitor().recordStartingLeader();

@@ -31,6 +31,7 @@ import org.mailrewind.raft.checkpoint.Checkpoint;
 import org.mailrewind.raft.checkpoint.GroupDirectory;
 import org.mailrewind.raft.concurrent.Ticks;
 import org.mailrewind.raft.concurrent.Workers;
+import org.mailrewind.raft.disk.BallastFile;
 import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DiskOperation;
 import org.mailrewind.raft.disk.DownloadLimiter;
@@ -133,6 +134,7 @@ public final class JRaftNode implements RaftNode {
                 logWriter,
                 runtimeRecord,
                 disk,
+                new BallastFile(settings.directory().resolve("ballast"), settings.diskReserveBytes()),
                 new SyncMonitor(logWriter, settings.electionTimeout()),
                 new DownloadLimiter(disk),
                 new ApplyMonitor(),
@@ -199,6 +201,7 @@ public final class JRaftNode implements RaftNode {
 
     private void reclaimSegments() throws IOException {
         context.disk().refresh();
+        context.ballast().updateFile(context.disk().isLow());
         // Only a stopped replica, or one whose checkpoint is being copied, still has older entries than this.
         long maxAgeBytes =
                 (RaftSettings.LAGGING_LOG_FACTOR + 1) * context.settings().logBytes();

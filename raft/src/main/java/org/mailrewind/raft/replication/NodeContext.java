@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.mailrewind.raft.RaftSettings;
 import org.mailrewind.raft.concurrent.Ticks;
+import org.mailrewind.raft.disk.BallastFile;
 import org.mailrewind.raft.disk.DiskMonitor;
 import org.mailrewind.raft.disk.DownloadLimiter;
 import org.mailrewind.raft.disk.SyncMonitor;
@@ -27,6 +28,7 @@ public record NodeContext(
         LogWriter logWriter,
         RuntimeRecord runtimeRecord,
         DiskMonitor disk,
+        BallastFile ballast,
         SyncMonitor syncMonitor,
         DownloadLimiter downloadLimiter,
         ApplyMonitor applyMonitor,

@@ -8,6 +8,7 @@ import static org.mailrewind.raft.node.TestCluster.waitUntil;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -153,6 +154,31 @@ class FullDiskTest {
             node.state.diskFull = false;
             assertThat(result.join()).isEqualTo(2);
             assertThat(node.state.resetCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void newLeaderReleasesTheBallastIfItCannotApplyAnEarlierEntry() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
+            Node leader = cluster.waitForLeader();
+            List<Node> followers = cluster.listOthers(leader);
+            for (Node node : followers) {
+                waitUntil("the ballast", () -> Files.exists(node.directory.resolve("ballast")));
+                node.state.diskFull = true;
+            }
+            var _ = leader.propose("a");
+            waitUntil(
+                    "the entry",
+                    () -> followers.stream()
+                            .anyMatch(
+                                    node -> node.group.findFailure().orElse("").contains("needs free disk space")));
+            followers.forEach(node -> node.freeBytes = 0);
+
+            leader.kill();
+
+            waitUntil(
+                    "the release",
+                    () -> followers.stream().anyMatch(node -> Files.notExists(node.directory.resolve("ballast"))));
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ControlRequest;
@@ -61,16 +62,20 @@ final class ControlCommands {
     private void createSnapshot(ControlRequest request) {
         String name = request.getCreateSnapshot();
         boolean isNew = shard.findSnapshotPosition(name).isEmpty();
+        OptionalLong recoveryEpoch = request.hasSnapshotRecoveryEpoch()
+                ? OptionalLong.of(request.getSnapshotRecoveryEpoch())
+                : OptionalLong.empty();
         if (isNew && request.hasAdoptedSnapshotMs()) {
             long timeMs = request.getAdoptedSnapshotMs();
-            long position = shard.findFirstGapAfter(timeMs, Math.max(0, request.getAdoptionRecoveryEpoch() - 1))
+            long position = shard.findFirstGapAfter(
+                            timeMs, recoveryEpoch.orElse(Math.max(0, request.getAdoptionRecoveryEpoch() - 1)))
                     .map(HistoryGap::endPosition)
                     .orElseGet(() -> Math.max(
                             shard.getLastGapEndPosition(),
                             shard.getPositionBefore(Math.max(shard.getHorizonMs(), timeMs))));
-            shard.putSnapshot(name, position, timeMs);
+            shard.putSnapshot(name, position, timeMs, recoveryEpoch);
         } else if (isNew || request.getSnapshotAcceptedMs() > shard.getSnapshotAcceptedMs(name)) {
-            shard.putSnapshot(name, shard.getPosition(), request.getSnapshotAcceptedMs());
+            shard.putSnapshot(name, shard.getPosition(), request.getSnapshotAcceptedMs(), recoveryEpoch);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.mailrewind.client.RenewalWitness;
 import org.mailrewind.client.proto.CatchUp;
 import org.mailrewind.raft.fence.Epochs;
@@ -33,6 +34,7 @@ record GapCommands(ShardWriter shard) {
         }
         if (isRecovery) {
             shard.setCatchUpStage(CatchUpStage.AWAITS_FILTER);
+            shard.deferFilterOrderIfClockIsBehind();
         } else if (isRenewal && shard.getCatchUpStage() == CatchUpStage.COMPLETE) {
             // A renewal loses no entries itself, so no catch-up follows it.
             shard.completeCatchUp(gaps.isEmpty() ? 0 : gaps.getLast().catchUpEpoch());
@@ -46,11 +48,15 @@ record GapCommands(ShardWriter shard) {
 
     void catchUp(CatchUp request) {
         if (shard.getCatchUpStage() == CatchUpStage.AWAITS_FILTER) {
+            shard.resolveFilterOrder(request.getActiveFilter().getVersion());
             request.getSnapshotTimesMsMap().forEach((name, timeMs) -> {
                 if (shard.findSnapshotPosition(name).isEmpty()
                         || (request.getReplacingSnapshotsList().contains(name)
                                 && timeMs > shard.getSnapshotAcceptedMs(name))) {
-                    shard.putSnapshot(name, shard.getLostPointPosition(timeMs), timeMs);
+                    OptionalLong recoveryEpoch = request.containsSnapshotRecoveryEpochs(name)
+                            ? OptionalLong.of(request.getSnapshotRecoveryEpochsOrThrow(name))
+                            : OptionalLong.empty();
+                    shard.putSnapshot(name, shard.getLostPointPosition(timeMs), timeMs, recoveryEpoch);
                 }
             });
             new ShardTransaction(shard).activateFilter(request.getActiveFilter());

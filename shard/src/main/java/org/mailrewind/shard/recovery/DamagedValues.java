@@ -197,6 +197,10 @@ public final class DamagedValues implements AutoCloseable {
         List<LostContent.Email> emails = CompletableFuture.supplyAsync(
                         () -> replica.scan(view -> view.listEmailsContaining(pointer)), repairer.resources().scanPool)
                 .join();
+        if (emails.isEmpty() && replica.read(view -> view.isUploadChunk(pointer))) {
+            // If an email publishes the upload first, this has no effect, and the next attempt finds that email.
+            return submitReplacement(pointer, emails, List.of());
+        }
         if (emails.isEmpty()) {
             pending.put(pointer, Progress.UNUSED);
             return false;
@@ -208,6 +212,11 @@ public final class DamagedValues implements AutoCloseable {
         Map<String, byte[]> remains = new HashMap<>(Map.of("value", damagedValue));
         replica.read(view -> view.findOtherRow(pointer)).ifPresent(row -> remains.put("other-row", row));
         keptData.keepLostValue(replica.getShard(), pointer, remains, descriptions);
+        return submitReplacement(pointer, emails, intactRanges);
+    }
+
+    private boolean submitReplacement(
+            ValuePointer pointer, List<LostContent.Email> emails, List<IntactRange> intactRanges) {
         return replica.getProposer()
                 .submit(Command.newBuilder()
                         .setReplaceLostValue(

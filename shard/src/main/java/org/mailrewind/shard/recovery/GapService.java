@@ -423,6 +423,10 @@ public final class GapService {
                                 findTimeAfterLastVerb(state, snapshot.getValue()))))
                 .filter(time -> time.getValue() > request.getSnapshotTimesMsOrDefault(time.getKey(), -1))
                 .limit(MAX_REPORTED_SNAPSHOT_COUNT + request.getSnapshotTimesMsCount())
-                .forEach(time -> status.putSnapshotTimesMs(time.getKey(), time.getValue()));
+                .forEach(time -> {
+                    status.putSnapshotTimesMs(time.getKey(), time.getValue());
+                    state.findSnapshotRecoveryEpoch(time.getKey())
+                            .ifPresent(epoch -> status.putSnapshotRecoveryEpochs(time.getKey(), epoch));
+                });
     }
 }

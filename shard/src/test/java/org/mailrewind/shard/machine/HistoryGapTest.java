@@ -6,8 +6,14 @@ import static org.mailrewind.shard.machine.TestShard.INBOX;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.UidSet;
+import org.mailrewind.client.proto.CatchUp;
+import org.mailrewind.client.proto.ControlRequest;
+import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderSync;
 import org.mailrewind.client.proto.MailboxRequest;
@@ -106,6 +112,29 @@ class HistoryGapTest extends ShardFixture {
         assertThat(position).isOne();
         shard.updateSegments(1 << 20);
         assertThat(shard.listSegmentFiles()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600000, true", "0, false"})
+    void gapWithAClockThatIsBehindFollowsTheFiltersUpToItsCatchUp(long lagMs, boolean expectedLost) throws IOException {
+        long acceptedMs = shard.timeMs + 60_000;
+        shard.timeMs -= lagMs;
+        recordGap(RESUMED_TERM, false);
+        shard.restart();
+        shard.timeMs = acceptedMs + 60_000;
+
+        shard.control(ControlRequest.newBuilder()
+                .setCatchUp(CatchUp.newBuilder()
+                        .setActiveFilter(FilterScript.newBuilder()
+                                .setVersion(1)
+                                .setSource("keep;")
+                                .setAcceptedMs(acceptedMs))));
+
+        List<Boolean> areLost = shard.read(view -> LongStream.of(1, 2)
+                .mapToObj(version ->
+                        view.findFirstGapAfterFilter(version, acceptedMs, 0).isPresent())
+                .toList());
+        assertThat(areLost).containsExactly(expectedLost, false);
     }
 
     @Test

@@ -16,8 +16,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
@@ -39,9 +43,13 @@ import org.mailrewind.store.RetentionSweep;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.UidRedirect;
+import org.mailrewind.store.body.BodySegmentTable;
 import org.mailrewind.store.body.Verification;
 import org.mailrewind.store.cutover.PartBuilder;
+import org.mailrewind.store.database.Snapshot;
+import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Family;
+import org.mailrewind.store.kv.ValuePointer;
 
 class RetentionTest extends ShardFixture {
     private static final long WINDOW_MS = Duration.ofHours(2).toMillis();
@@ -355,6 +363,31 @@ class RetentionTest extends ShardFixture {
                             .setWindowMs(windowMs)
                             .addAllCandidates(shard.read(sweep::findCandidates))));
         }
+
+        assertThat(shard.dumpRows(Family.BODIES)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unpublishedUploadIsDeletedIfAChunkIsLost(boolean isShared) {
+        String data = new Random(1).ints(4000).mapToObj(Integer::toHexString).collect(Collectors.joining(" "));
+        if (isShared) {
+            uploadSharedChunk(7, data);
+        } else {
+            uploadChunk(ByteString.copyFromUtf8(data));
+        }
+        ValuePointer pointer;
+        try (Snapshot rows = shard.getDatabase().openSnapshot();
+                Cursor owners = BodySegmentTable.scanOwners(
+                        rows, BodySegmentTable.listSegments(rows).getFirst(), 0)) {
+            assertThat(owners.next()).isTrue();
+            BodySegmentTable.Owner owner = BodySegmentTable.Owner.decode(owners.getKey(), owners.getValue());
+            byte[] value = rows.get(owner.family(), owner.key());
+            pointer = new ValuePointer(1, 0, value.length, ValuePointer.computeChecksum(value, 0, value.length));
+        }
+
+        shard.apply(
+                Command.newBuilder().setReplaceLostValue(LostValues.createCommand(0, pointer, List.of(), List.of())));
 
         assertThat(shard.dumpRows(Family.BODIES)).isEmpty();
     }

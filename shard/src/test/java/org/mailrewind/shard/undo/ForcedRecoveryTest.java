@@ -154,6 +154,26 @@ class ForcedRecoveryTest extends UndoFixture {
         assertThat(hasFolder("Later")).isTrue();
     }
 
+    @Test
+    void adoptedSnapshotGetsTheFirstOfTwoRecoveriesDespiteASlowClock() {
+        call(Requests.createFolder("Earlier").setClientAddress(CLIENT));
+        recoverWithCoordinator(1);
+        call(Requests.createFolder("Between").setClientAddress(CLIENT));
+        recoverWithCoordinator(2);
+        call(ControlRequest.newBuilder()
+                .setCreateSnapshot("lost")
+                .setAdoptedSnapshotMs(Long.MAX_VALUE)
+                .setAdoptionRecoveryEpoch(2)
+                .setSnapshotRecoveryEpoch(0));
+        assertThat(requestCatchUp(true).getSnapshotRecoveryEpochsMap()).containsEntry("lost", 0L);
+
+        directive.getRewindPointBuilder().setSnapshot("lost");
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        assertThat(hasFolder("Earlier")).isTrue();
+        assertThat(hasFolder("Between")).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 2, INBOX", "true, 1, Junk", "false, 2, Junk"})
     void catchUpRepeatsOnlyTheLostReuseOfASnapshotName(boolean isReplacing, long timeMs, String expectedFolder) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,10 +17,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.store.body.BodySegmentFiles;
+import org.mailrewind.store.body.BodySegmentTable;
 import org.mailrewind.store.kv.Family;
 import org.mailrewind.store.kv.StorageException;
 import org.mailrewind.store.kv.StorageFiles;
 import org.mailrewind.store.kv.ValuePointer;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -181,6 +184,25 @@ public final class Database implements AutoCloseable {
         closeLock.readLock().lock();
         try {
             scan.verifyFiles(engine, () -> closing);
+        } finally {
+            closeLock.readLock().unlock();
+        }
+    }
+
+    /** Returns the pointer that the row of {@code owner} has in {@code checkpoint}, which needs no segment file. */
+    public Optional<ValuePointer> findCheckpointPointer(Path checkpoint, BodySegmentTable.Owner owner) {
+        closeLock.readLock().lock();
+        try {
+            if (closing) {
+                throw new CancellationException("the database is closed");
+            }
+            Generation rows = Generation.openReadOnly(engine, checkpoint);
+            try (ReadOptions options = new ReadOptions()) {
+                return Optional.ofNullable(
+                        ValuePointer.decode(owner.family(), rows.getRow(options, owner.family(), owner.key())));
+            } finally {
+                rows.retire(false).join();
+            }
         } finally {
             closeLock.readLock().unlock();
         }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,24 @@ class BodySegmentTest {
                     assertThat(snapshot.get(getFamily(index), getKey(index))).isEqualTo(expected.get(index));
                 }
             }
+        }
+    }
+
+    @Test
+    void checkpointWithoutSegmentFilesHasThePositionBeforeACompaction() throws IOException {
+        try (Replica replica = new Replica("compacted", null)) {
+            replica.putValues(0, 2);
+            ValuePointer earlier = replica.rows.findPointer(Family.BODIES, getKey(1));
+            Path checkpoint = directory.resolve("checkpoint");
+            replica.database.writeCheckpoint(checkpoint);
+            Files.delete(checkpoint.resolve(BodySegmentFiles.getFileName(earlier.segmentNumber())));
+            replica.rows.getSegmentWriter().compactSegment(earlier.segmentNumber());
+            ValuePointer moved = replica.rows.findPointer(Family.BODIES, getKey(1));
+
+            assertThat(replica.database.findCheckpointPointer(
+                            checkpoint, BodySegmentTable.findOwner(replica.rows, moved)))
+                    .contains(earlier)
+                    .isNotEqualTo(Optional.of(moved));
         }
     }
 
