@@ -35,3 +35,18 @@ An undo cannot refuse mail that was accepted by an earlier release, or under a f
 
 The race of `duplicate` was fixed with delivery-11. The other two are what the RFCs require. Too many folders or an invalid variable are runtime
 errors, after which RFC 5228 2.10.6 keeps the email in INBOX. RFC 4790 9.1.1 ranks a value without a leading digit, such as -2.1, as infinity.
+
+## Removing the limit was tried, and is worse
+
+With `MAX_HEADER_BYTES` at 64 MiB, one test of `Cc` ran on a header of that field alone. One run each, on a loaded machine. The key of `:regex` was
+`[a-z0-9.@, ]{1,64}@(spam|junk)[.]example`, and each field had 846 bytes.
+
+| Header | `:contains` | `:regex` | Metered memory |
+| --- | --- | --- | --- |
+| 512 KiB (cold) | 0.3 s | 1.9 s | 16 MiB |
+| 8 MiB | 0.04 s | 23 s | 256 MiB |
+| 48 MiB | 0.1 s | 137 s | 1,536 MiB |
+
+A streaming evaluator would save the memory, but not the time, which is the matcher's and cannot be cancelled. Any sender could then add minutes to every
+later undo with each email that no active filter has tested. So a limit must exist. The repaired filter also has no verdict to find: at delivery it would have
+refused the email. The case is listed under the limits, and the undo reports each such email.

@@ -2,7 +2,8 @@
 
 **Found by** the developers. The sender's local part was a lead of an independent tester (a model), area clients.
 
-This describes 0.3.0. [Scan records](../design/scan-records.md) fix the rest.
+This describes 0.3.0. [Scan records](../design/scan-records.md) fix the rest for mail that has one. For other mail the two wider rules below show that
+no fix exists, so that is a limit. The gaps of `--rescore` are closed in [session-1](session-1-rescore-ignores-rule-file.md).
 
 With an unchanged rspamd, a rescan moved mail in three cases. Where the header shows the gap, the email now keeps its verdict, and the undo counts it as not rescanned.
 

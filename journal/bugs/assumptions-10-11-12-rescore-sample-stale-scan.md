@@ -14,7 +14,7 @@
 condition. From 3.13 on, a learning request sets a flag that Lua cannot clear. Keeping a revision's answers while the digest is equal was rejected, because the digest
 omits weights and remote data, and the coordinator cannot ask the scanner.
 
-**What remains.** A change of remote data, such as a downloaded map, is outside the digest: the stock maps change daily, so including them would turn every rescore into a rescan.
+**What remains.** DNS, statistics and the maps of rspamd.com are outside the digest: those maps change daily, so including them would turn every rescore into a rescan.
 
 **Cost.** A revised filter repeats the rescan. Mail that the earlier module recorded is scanned, and so is all mail from before any change of a local map.
 Each worker checks its maps' files once a second. The digest is field 9 of `ScanRecord`, outside the reserved range, because the module decodes only one-byte tags.

@@ -20,7 +20,7 @@ local rescore = require 'mailrewind.rescore'
 local function wrap_method(task, name, wrapper)
   local methods = getmetatable(task).__index
   local original = methods[name]
-  methods[name] = function(...)
+  methods[name] = original and function(...)
     return wrapper(original, ...)
   end
 end
@@ -34,6 +34,24 @@ local function wrap_task_methods(first_task)
     'set_from_ip', 'set_recipients', 'set_user',
   }) do
     wrap_method(first_task, name, record.record_result_change)
+  end
+  for _, name in ipairs({
+    'get_groups', 'get_metric_action', 'get_metric_result', 'get_metric_score', 'get_symbols', 'get_symbols_all',
+    'get_symbols_numeric',
+  }) do
+    wrap_method(first_task, name, function(read_result, task, ...)
+      record.check_result_read(task, false)
+      return read_result(task, ...)
+    end)
+  end
+  for _, name in ipairs({ 'get_symbol', 'has_symbol' }) do
+    wrap_method(first_task, name, function(read_symbol, task, ...)
+      -- A second argument selects another result than the scan's.
+      if select(2, ...) == nil then
+        record.check_result_read(task, name == 'has_symbol')
+      end
+      return read_symbol(task, ...)
+    end)
   end
   -- No callback runs after the setting want_spam, or after the flag skip.
   wrap_method(first_task, 'set_settings', function(set_settings, task, settings)
@@ -93,12 +111,12 @@ local function start_scan(task)
   end
 end
 
-local function register_callback(name, stage, callback)
+local function register_callback(name, stage, callback, priority)
   rspamd_config:register_symbol({
     name = name,
     type = stage,
     -- The highest priority runs first in its stage, but last among postfilters and idempotent symbols.
-    priority = stage == 'postfilter' and -1000 or 1000,
+    priority = priority or 1000,
     flags = 'empty,nostat,explicit_disable,ignore_passthrough',
     callback = callback,
   })
@@ -107,7 +125,8 @@ end
 register_callback('MAILREWIND_START', 'connfilter', start_scan)
 register_callback('MAILREWIND_START_RECORD', 'prefilter', start_recording)
 register_callback('MAILREWIND_START_RESCORE', 'prefilter', rescore.start_rescore)
-register_callback('MAILREWIND_START_POSTFILTERS', 'postfilter', record.start_postfilters)
-register_callback('MAILREWIND_INSERT_LATE_SYMBOLS', 'postfilter', rescore.insert_late_symbols)
+register_callback('MAILREWIND_START_POSTFILTERS', 'postfilter', record.start_postfilters, -1000)
+register_callback('MAILREWIND_INSERT_LATE_SYMBOLS', 'postfilter', rescore.insert_late_symbols, -1000)
+register_callback('MAILREWIND_START_IDEMPOTENT', 'idempotent', record.start_idempotent_checks, -1000)
 register_callback('MAILREWIND_FINISH_RESCORE', 'idempotent', rescore.finish_rescore)
 register_callback('MAILREWIND_FINISH_RECORD', 'idempotent', record.finish_recording)

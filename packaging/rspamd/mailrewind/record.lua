@@ -7,6 +7,7 @@ local configuration = require 'mailrewind.configuration'
 local encryption = require 'mailrewind.encryption'
 local protobuf = require 'mailrewind.protobuf'
 local rules = require 'mailrewind.rules'
+local sources = require 'mailrewind.sources'
 local symbol_format = require 'mailrewind.symbols'
 
 local FIELD_NAME = 'X-Mailrewind-Scan'
@@ -64,6 +65,13 @@ local function start_postfilters(task)
   if recording then
     table.insert(recording.symbols, {})
     recording.has_run_filters = true
+  end
+end
+
+local function start_idempotent_checks(task)
+  local recording = task:cache_get(RECORDING_CACHE_KEY)
+  if recording then
+    recording.is_result_final = true
   end
 end
 
@@ -158,6 +166,15 @@ local function record_result_change(change_result, task, ...)
   return change_result(task, ...)
 end
 
+-- With other weights or composites, a check that reads the result can have another effect, and a rescore runs no check.
+local function check_result_read(task, needs_composites)
+  local recording = task:cache_get(RECORDING_CACHE_KEY)
+  if recording and not (recording.has_other_effects or recording.is_result_final or recording.is_finished)
+      and (recording.has_run_filters or not needs_composites) and sources.may_act_on_score() then
+    recording.has_other_effects = true
+  end
+end
+
 -- The task's cache works only once the email is parsed, so this cannot be part of start_scan.
 local function start_recording(task)
   if not task:has_flag('milter') then
@@ -179,5 +196,7 @@ return {
   start_postfilters = start_postfilters,
   record_header_changes = record_header_changes,
   record_result_change = record_result_change,
+  check_result_read = check_result_read,
+  start_idempotent_checks = start_idempotent_checks,
   finish_recording = finish_recording,
 }

@@ -1,10 +1,11 @@
--- Identifies everything in rspamd's set-up that decides which symbols an email gets, apart from remote data.
+-- Identifies what decides which symbols an email gets, apart from DNS, statistics and the maps of rspamd.com.
 --
--- luacheck: read globals rspamd_config rspamd_paths rspamd_version
+-- luacheck: read globals rspamd_config rspamd_version
 
 local rspamd_hash = require 'rspamd_cryptobox_hash'
 local rspamd_util = require 'rspamd_util'
 local configuration = require 'mailrewind.configuration'
+local sources = require 'mailrewind.sources'
 
 local DIGEST_BYTES = 8
 local CACHE_SECONDS = 1
@@ -61,8 +62,8 @@ local function hash_file(path)
 end
 
 local function hash_loaded_rules()
-  local lines = { rspamd_version('main'), hash_file(rspamd_paths.LOCAL_CONFDIR .. '/rspamd.local.lua') }
-  for _, path in ipairs(rspamd_util.glob(rspamd_paths.LOCAL_CONFDIR .. '/lua.local.d/*.lua')) do
+  local lines = { rspamd_version('main') }
+  for path in pairs(sources.collect_rule_files()) do
     lines[#lines + 1] = hash_file(path)
   end
   for _, name in ipairs(configuration.check_names) do
@@ -77,14 +78,15 @@ local function hash_loaded_rules()
 end
 
 -- rspamd loads a changed file later, and its own digest covers neither every kind of map nor only the local sources.
+-- The maps of rspamd.com change daily, so with them nearly no email could be rescored.
 local function describe_map(map)
-  local parts, has_remote_source = {}, false
+  local parts, has_public_source = {}, false
   for _, uri in ipairs({ map:get_uri() }) do
     local path = uri:match('file://(/.*)') or uri:match('^/.*')
     parts[#parts + 1] = path and path .. '=' .. hash_file(path) or nil
-    has_remote_source = has_remote_source or uri:find('https?://') ~= nil
+    has_public_source = has_public_source or uri:find('https?://[^/]*%.rspamd%.com/') ~= nil
   end
-  return table.concat(parts, ' ') .. (has_remote_source and '' or ' ' .. map:get_data_digest())
+  return table.concat(parts, ' ') .. (has_public_source and '' or ' ' .. map:get_data_digest())
 end
 
 local loaded_rules_hash, digest, digest_time

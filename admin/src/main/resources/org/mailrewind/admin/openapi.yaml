@@ -982,7 +982,7 @@ components:
       properties:
         state: {enum: [counting, estimated, scanning, paused, done]}
         selected: {type: integer, description: The deliveries that get new header fields}
-        reused: {type: boolean, description: The answers are those of an earlier revision of the repair. Setting the same repair again discards them.}
+        reused: {type: boolean, description: "The answers are those of an earlier revision of the repair. Only release 0.4.0 kept them, and setting a repair now always scans anew."}
         unknown_client: {type: integer, description: The deliveries that keep their fields because the client or another input of their first scan is unknown. It can grow until the rescan is done}
         rescored: {type: integer, description: Those of `scans_done` that used recorded symbols. It omits those from before a change of leader.}
         scans_done: {type: integer}

@@ -26,7 +26,7 @@ final class RescanText {
         }
         if (rescan.path("reused").asBoolean()) {
             text +=
-                    "The scans of an earlier revision are kept. If the scanner has changed since, repeat this `undo repair`.\n";
+                    "Release 0.4.0 has kept the scans of an earlier revision. Any `undo repair` with a rescan now scans anew.\n";
         }
         long unknownCount = rescan.path("unknown_client").asLong();
         if (unknownCount > 0) {

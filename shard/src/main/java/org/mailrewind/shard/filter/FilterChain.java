@@ -43,20 +43,7 @@ public final class FilterChain {
             EmailSource email,
             Predicate<String> folderExists,
             DuplicateTracker duplicates,
-            int omittedHeaderBytes) {
-        /** Describes a delivery with its whole header block. */
-        public Input(
-                String address,
-                Envelope envelope,
-                int sizeBytes,
-                long timeMs,
-                ByteBuffer header,
-                EmailSource email,
-                Predicate<String> folderExists,
-                DuplicateTracker duplicates) {
-            this(address, envelope, sizeBytes, timeMs, header, email, folderExists, duplicates, 0);
-        }
-    }
+            int omittedHeaderBytes) {}
 
     /**
      * The result of both filters.

@@ -196,7 +196,8 @@ final class DeliveryFilter {
                         ByteBuffer.wrap(email.getHeader()),
                         body,
                         this::testFolder,
-                        duplicates),
+                        duplicates,
+                        0),
                 memory);
         result = limitReplies(result, siteVerdict);
         int[] error = result.error().codePoints().limit(MAX_ERROR_CODE_POINTS).toArray();

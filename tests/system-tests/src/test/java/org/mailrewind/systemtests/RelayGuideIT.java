@@ -340,6 +340,48 @@ class RelayGuideIT {
     }
 
     @Test
+    void rescoreScansAfterALuaRuleHasChanged() throws Exception {
+        String user = CLUSTER.createMailbox();
+        Path file = directory.resolve("listed.lua");
+        String rule = """
+                rspamd_config:register_symbol({ name = 'LISTED', score = 10, callback = function(task)
+                  return task:get_subject() == '%s'
+                end })
+                """;
+        String settings = "listed { } modules { path = \"" + file + "\"; }";
+        Files.writeString(file, rule.formatted("Invoice"));
+        restartRspamd(0.5, RspamdInstance.KEY, settings);
+        sendEmail(List.of(user), Emails.build(user, "Lunch"));
+        Files.writeString(file, rule.formatted("Lunch"));
+        restartRspamd(0.5, RspamdInstance.KEY, settings);
+        sendEmail(List.of(user), Emails.build(user, "Dinner"));
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.get("changes").asInt()).isEqualTo(1);
+        assertThat(undo.at("/rescan/rescored").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void rescoreScansAnEmailWhoseScoreARuleHasRead() throws Exception {
+        String user = CLUSTER.createMailbox();
+        String settings = """
+                modules { path = "$PLUGINSDIR/force_actions.lua"; }
+                force_actions { rules {
+                  EXEMPT { action = "no action"; expression = "NEWSLETTER"; require_action = ["add header"]; }
+                } }
+                """;
+        restartRspamd(0.5, RspamdInstance.KEY, settings);
+        sendEmail(List.of(user), Emails.build(user, "Newsletter"));
+        restartRspamd(10, RspamdInstance.KEY, settings);
+
+        JsonNode undo = CLUSTER.run("undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes");
+
+        assertThat(undo.get("changes").asInt()).isZero();
+        assertThat(undo.at("/rescan/rescored").asInt()).isZero();
+    }
+
+    @Test
     void rescoreScansAnEmailWhoseClientWasReplaced() throws Exception {
         String user = CLUSTER.createMailbox();
         restartRspamd(0.5, RspamdInstance.KEY, """

@@ -288,7 +288,8 @@ public final class UserFilterDiffBuilder {
                 newPlan.applyRescan(mailbox, rescanUndo, emailId, header),
                 emails.createReader().openEmail(emailId, header),
                 name -> mailbox.getFolders().find(FolderNames.normalize(name)) != null,
-                DuplicateTracker.EMPTY);
+                DuplicateTracker.EMPTY,
+                0);
         return UserFilterReplay.evaluateChain(Deliveries.KEEP, present, input).listActions();
     }
 }
