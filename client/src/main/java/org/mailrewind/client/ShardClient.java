@@ -35,8 +35,12 @@ import org.mailrewind.rpc.RpcServer;
 
 /** Routes requests to shard leaders by the latest shard map, and retries them across leader changes. */
 public final class ShardClient implements MailboxClient, ControlClient, AutoCloseable {
-    /** How long a mailbox request waits for its shard, retries included. */
-    public static final Duration MAILBOX_TIMEOUT = Duration.ofSeconds(2);
+    /**
+     * How long a mailbox request waits for its shard, retries included. Tests that do not check timing raise it on every
+     * node, so that a pause of their machine fails no request.
+     */
+    public static final Duration MAILBOX_TIMEOUT =
+            Duration.ofMillis(Long.getLong("mailrewind.request_timeout_ms", 2000));
 
     /** Covers the wait for a turn or for memory, and the filtering of the largest email. */
     private static final Duration LARGE_EMAIL_TIMEOUT = Duration.ofSeconds(60);

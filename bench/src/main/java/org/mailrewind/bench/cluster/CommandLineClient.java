@@ -20,6 +20,7 @@ public final class CommandLineClient {
     private final Supplier<String> launcher;
     private final Path cluster;
     private final Duration timeout;
+    private final String nodeJavaOptions;
 
     /**
      * Creates a client without contacting the cluster.
@@ -28,18 +29,24 @@ public final class CommandLineClient {
      * @param timeout how long one command may run before it is killed
      */
     public CommandLineClient(Path cluster, Duration timeout) {
-        this(CommandLineClient::getOwnLauncher, cluster, timeout);
+        this(CommandLineClient::getOwnLauncher, cluster, timeout, "");
     }
 
-    private CommandLineClient(Supplier<String> launcher, Path cluster, Duration timeout) {
+    private CommandLineClient(Supplier<String> launcher, Path cluster, Duration timeout, String nodeJavaOptions) {
         this.launcher = launcher;
         this.cluster = cluster;
         this.timeout = timeout;
+        this.nodeJavaOptions = nodeJavaOptions;
     }
 
     /** Returns a client of the same cluster that runs the {@code bin/mailrewind} of another release. */
     public CommandLineClient withLauncher(Path otherLauncher) {
-        return new CommandLineClient(otherLauncher::toString, cluster, timeout);
+        return new CommandLineClient(otherLauncher::toString, cluster, timeout, nodeJavaOptions);
+    }
+
+    /** Returns a client whose commands start nodes with {@code options}, after the JVM options of the environment. */
+    public CommandLineClient withNodeJavaOptions(String options) {
+        return new CommandLineClient(launcher, cluster, timeout, options);
     }
 
     /** Returns a builder for the launcher with these arguments and no {@code --cluster}. It never rebuilds. */
@@ -105,7 +112,10 @@ public final class CommandLineClient {
     public ProcessBuilder buildProcess(String... arguments) {
         List<String> withCluster = new ArrayList<>(List.of("--cluster", cluster.toString()));
         withCluster.addAll(List.of(arguments));
-        return buildLauncherProcess(launcher.get(), withCluster);
+        ProcessBuilder builder = buildLauncherProcess(launcher.get(), withCluster);
+        builder.environment()
+                .merge("MAILREWIND_NODE_JAVA_OPTIONS", nodeJavaOptions, (inherited, own) -> inherited + " " + own);
+        return builder;
     }
 
     /** Runs a command exactly as given and returns its result, whatever its exit status. */

@@ -42,12 +42,15 @@ public final class WorkerPool implements Executor, AutoCloseable {
 
     /** Runs {@code task} in the turn of {@code owner}, unless {@code deadline} has passed by then. */
     public <T> CompletableFuture<T> submit(Object owner, RequestDeadline deadline, Supplier<T> task) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    deadline.checkNotExpired();
-                    return task.get();
-                },
-                runnable -> enqueue(owner, runnable));
+        return submit(owner, () -> {
+            deadline.checkNotExpired();
+            return task.get();
+        });
+    }
+
+    /** Runs {@code task} in the turn of {@code owner}. */
+    public <T> CompletableFuture<T> submit(Object owner, Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, runnable -> enqueue(owner, runnable));
     }
 
     @Override

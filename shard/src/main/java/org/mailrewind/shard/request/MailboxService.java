@@ -168,19 +168,18 @@ public final class MailboxService {
     }
 
     private CompletableFuture<MailboxResponse> fetch(MailboxId id, MailboxRequest request) {
-        RequestDeadline deadline = RequestDeadline.of(request);
-        return readConfirmed(id, deadline, view -> {
+        return readConfirmed(id, RequestDeadline.of(request), view -> {
                     StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                     FetchPage page = FetchPage.select(mailbox, request.getFetchMessages());
                     return page.getUnshownUids().isEmpty()
                             ? completedFuture(answerFetch(mailbox, page, request))
-                            : logFetch(id, deadline, page, request);
+                            : logFetch(id, page, request);
                 })
                 .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<MailboxResponse> logFetch(
-            MailboxId id, RequestDeadline deadline, FetchPage page, MailboxRequest request) {
+    /** The read after the logged write has no deadline, because a refusal promises that nothing was applied. */
+    private CompletableFuture<MailboxResponse> logFetch(MailboxId id, FetchPage page, MailboxRequest request) {
         MailboxRequest logged = MailboxRequest.newBuilder()
                 .setAddress(request.getAddress())
                 .setClientAddress(request.getClientAddress())
@@ -194,7 +193,6 @@ public final class MailboxService {
                         ? completedFuture(result)
                         : pool.submit(
                                 id,
-                                deadline,
                                 () -> replica.read(view -> {
                                     StoredMailbox mailbox = Refusals.requireMailbox(view.findMailbox(id), request);
                                     return answerFetch(mailbox, page.reread(mailbox), request);

@@ -20,7 +20,7 @@ import org.mailrewind.systemtests.fixture.Transcript;
 /** What senders, mail clients and operators are told while no storage node answers, and what is stored afterwards. */
 class OutageIT {
     @AutoClose
-    static final TestCluster CLUSTER = TestCluster.start("--shards", "3", "--frontends", "1");
+    static final TestCluster CLUSTER = TestCluster.startWithDefaultTimeout("--shards", "3", "--frontends", "1");
 
     private static final List<String> STORAGE_NODES = List.of("storage1", "storage2", "storage3");
 

@@ -55,8 +55,6 @@ final class SteppedShard implements AutoCloseable {
     /** It only ends a test that has already failed. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    private static final int MAX_ATTEMPT_COUNT = 3;
-
     private static final long RETENTION_WINDOW_MS = Duration.ofDays(7).toMillis();
     private static final Duration IDLE_DELAY = Duration.ofMillis(1);
 
@@ -105,19 +103,12 @@ final class SteppedShard implements AutoCloseable {
         group.startLeadership().join();
     }
 
-    /** Like the product's client, repeats a request that has expired: its deadline follows the real clock. */
     MailboxResponse call(MailboxRequest.Builder request) {
         requestCount++;
         request.setRequestId(
                 RequestId.newBuilder().setClient(1).setSequence(requestCount).setCompletedBelow(requestCount));
-        for (int attemptNumber = 1; ; attemptNumber++) {
-            MailboxResponse response = client.call(ADDRESS, ShardMethods.MAILBOX, request.build(), TIMEOUT)
-                    .join();
-            if (attemptNumber == MAX_ATTEMPT_COUNT
-                    || !response.getFailure().getMessage().startsWith("the request expired")) {
-                return response;
-            }
-        }
+        return client.call(ADDRESS, ShardMethods.MAILBOX, request.build(), TIMEOUT)
+                .join();
     }
 
     /** Executes a request that does not need the undo engine. */
