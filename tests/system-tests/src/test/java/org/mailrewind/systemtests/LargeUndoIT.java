@@ -22,6 +22,7 @@ import org.mailrewind.systemtests.fixture.Transcript;
 class LargeUndoIT {
     private static final String JUNK_FILTER = "require \"fileinto\"; fileinto \"Junk\";";
     private static final String FLAGGING_FILTER = "require \"imap4flags\"; addflag \"$Wrong\"; keep;";
+    private static final int MAX_ATTEMPT_COUNT = 2;
 
     @AutoClose
     private static final TestCluster CLUSTER = TestCluster.start("--frontends=1", "--heap=256MiB");
@@ -71,7 +72,8 @@ class LargeUndoIT {
         CLUSTER.multiplyInbox(address, 1 << 15);
 
         try (ExecutorService executor = Executors.newSingleThreadExecutor();
-                RetryingWriter writer = new RetryingWriter(address)) {
+                Transcript imap = CLUSTER.openImap(address)) {
+            imap.runImap("SELECT INBOX");
             Future<JsonNode> undo = executor.submit(() -> CLUSTER.runUndo(incident, "keep;"));
             StringBuilder expectedFlagged = new StringBuilder("* SEARCH");
             for (int step = 1; !undo.isDone(); step++) {
@@ -82,65 +84,26 @@ class LargeUndoIT {
                         "UNSUBSCRIBE A",
                         "DELETE B",
                         "STORE " + step + " +FLAGS.SILENT (\\Flagged)")) {
-                    writer.runWrite(command);
+                    runWrite(imap, command);
                 }
                 expectedFlagged.append(' ').append(step);
             }
             undo.get();
 
-            assertThat(writer.imap.runImap("SEARCH KEYWORD $Wrong")).contains("* SEARCH");
-            assertThat(writer.imap.runImap("SEARCH 1:32768 FLAGGED")).contains(expectedFlagged.toString());
+            assertThat(imap.runImap("SEARCH KEYWORD $Wrong")).contains("* SEARCH");
+            assertThat(imap.runImap("SEARCH 1:32768 FLAGGED")).contains(expectedFlagged.toString());
         }
         CLUSTER.run("undo", "verify");
     }
 
-    /** Repeats a write that a stage refuses, or that times out on a busy machine. */
-    private static final class RetryingWriter implements AutoCloseable {
-        private static final int MAX_ATTEMPT_COUNT = 15;
-
-        private final String address;
-        private Transcript imap;
-
-        RetryingWriter(String address) throws IOException {
-            this.address = address;
-            imap = openInbox(address);
-        }
-
-        private static Transcript openInbox(String address) throws IOException {
-            Transcript imap = CLUSTER.openImap(address);
-            imap.runImap("SELECT INBOX");
-            return imap;
-        }
-
-        void runWrite(String command) throws IOException {
-            boolean wasInterrupted = false;
-            for (int attempt = 1; ; attempt++) {
-                imap.sendLine("write " + command);
-                String reply = imap.readUntil(line -> line.startsWith("write ") || line.startsWith("* BYE"))
-                        .getLast();
-                if (attempt < MAX_ATTEMPT_COUNT && reply.startsWith("write NO [UNAVAILABLE]")) {
-                    continue;
-                }
-                if (attempt == MAX_ATTEMPT_COUNT || !reply.startsWith("* BYE [UNAVAILABLE] The command may not")) {
-                    // An interrupted attempt may have applied.
-                    assertThat(reply)
-                            .as("the response to attempt %d of %s", attempt, command)
-                            .matches(
-                                    wasInterrupted
-                                            ? "write (OK|NO \\[(ALREADYEXISTS|NONEXISTENT)\\]).*"
-                                            : "write OK.*");
-                    return;
-                }
-                wasInterrupted = true;
-                imap.close();
-                imap = openInbox(address);
-            }
-        }
-
-        @Override
-        public void close() throws IOException {
-            imap.close();
-        }
+    /** A stage may refuse a write, but must not end the session. */
+    private static void runWrite(Transcript imap, String command) throws IOException {
+        String reply;
+        int attemptCount = 0;
+        do {
+            reply = imap.exchangeImap(command).getLast();
+        } while (reply.contains(" NO [UNAVAILABLE]") && ++attemptCount < MAX_ATTEMPT_COUNT);
+        assertThat(reply).as("the response to %s", command).matches("\\S+ OK.*");
     }
 
     @Test

@@ -35,6 +35,7 @@ class CommandWindowTest {
             }
             int pendingCount = pendingCounts.remove();
             window.onCommandApplied(TimeUnit.MILLISECONDS.toNanos(120L * pendingCount), pendingCount, false);
+            assertThat(window.getCommandCount()).isLessThanOrEqualTo(3);
             if (pendingCount > CommandWindow.MIN_COMMAND_COUNT) {
                 countsAfterQueuedCommands.add(window.getCommandCount());
             }
