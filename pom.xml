@@ -35,6 +35,8 @@
   </modules>
 
   <properties>
+    <!-- A request's deadline follows the real clock, and must outlast the pauses of a shared machine. -->
+    <test.request.timeout.ms>20000</test.request.timeout.ms>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -258,6 +260,9 @@
             <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <systemPropertyVariables>
+              <mailrewind.request_timeout_ms>${test.request.timeout.ms}</mailrewind.request_timeout_ms>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>mailrewind-client</artifactId>
   <description>The shard API, with routing and retries.</description>
+  <properties>
+    <!-- These tests check the default timeout. -->
+    <test.request.timeout.ms>2000</test.request.timeout.ms>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.mailrewind</groupId>

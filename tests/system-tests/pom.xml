@@ -75,10 +75,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A request's deadline follows the real clock, also on a stepped shard. -->
-          <systemPropertyVariables>
-            <mailrewind.request_timeout_ms>20000</mailrewind.request_timeout_ms>
-          </systemPropertyVariables>
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.ShardClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.Account;
 import org.mailrewind.client.proto.ContentScope;
@@ -70,6 +72,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.proto.FlagOperation;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.replica.Proposer;
 import org.mailrewind.shard.replica.ShardOptions;
 import org.mailrewind.shard.undo.UndoService;
 import org.mailrewind.shard.undo.worker.UndoOptions;
@@ -140,6 +143,33 @@ class ShardHostTest {
         MessageInfo message = call(request).getMessages().getMessages(0);
         assertThat(message.getSizeBytes()).isEqualTo(email.size());
         assertThat(message.getContent()).isEqualTo(email);
+    }
+
+    @Test
+    void fetchThatIsLoggedAfterItsDeadlineIsAnswered() throws IOException {
+        AtomicBoolean delaysNextEntry = new AtomicBoolean();
+        restart(ShardOptions.defaults(directory).withClock(() -> {
+            if (isCalledByProposer() && delaysNextEntry.getAndSet(false)) {
+                try {
+                    Thread.sleep(ShardClient.MAILBOX_TIMEOUT.plusMillis(100));
+                } catch (InterruptedException e) {
+                    throw new AssertionError(e);
+                }
+            }
+            return Instant.now();
+        }));
+        call(deliver("slow"));
+        delaysNextEntry.set(true);
+
+        MailboxResponse response = call(fetch(INBOX, UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+
+        assertThat(response.getMessages().getMessagesCount()).isEqualTo(1);
+        assertThat(delaysNextEntry).isFalse();
+    }
+
+    private static boolean isCalledByProposer() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Proposer.class.getName())));
     }
 
     @ParameterizedTest
