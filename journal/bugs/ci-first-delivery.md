@@ -26,6 +26,6 @@ Two of its tests failed in one JVM on a machine that had lost a quarter of its C
 timers are stepped there, but a request's 2 s follow the real clock. `SteppedShard` now repeats such a request with the same id, twice at most. Every other
 refusal still fails the test. What paused the JVM was not traced.
 
-**A second reader (a model) found this slightly weaker, and it is not yet repaired.** It could hide a stall of over 2 s, or a request that is refused as expired after it had an effect. `MailboxService.logFetch` does
+**A second reader (a model) found this slightly weaker, and [a later fix](ci-request-timeout.md) removed the repetition.** It could hide a stall of over 2 s, or a request that is refused as expired after it had an effect. `MailboxService.logFetch` does
 that already: it logs the shown UIDs, and then reads under the original deadline. The test should assert that the position is unchanged before it repeats, and `logFetch` should read without a deadline.
 The method's comment is also wrong: the product's client has normally given up by then. `CommandWindowTest` should check the bound of 3 after every command again.

@@ -66,8 +66,9 @@ class BenchIT {
     @Test
     void realisticIncidentRunsOverTlsAndARestoredSnapshotRepeatsItsFirstUndo() throws IOException {
         try (TemporaryCluster cluster = new TemporaryCluster(TIMEOUT)) {
-            cluster.start(List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=2"));
-            CommandLineClient commandLine = cluster.getCommandLine();
+            CommandLineClient commandLine =
+                    cluster.getCommandLine().withNodeJavaOptions(TestCluster.LONG_REQUEST_TIMEOUT_OPTION);
+            cluster.start(commandLine, List.of("--tls", "--storage-nodes=1", "--frontends=1", "--shards=2"));
             String common = "bench undo --tls --verb-api --record "
                     + commandLine.getCluster().resolve("record");
             commandLine.run((common + " --phase load --realistic --verbs 2000 --mailboxes 40 --changed-percent 30-60"
