@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import org.mailrewind.client.ShardClient;
 
 /** Runs a test's main method in a process of its own, which exits at its first {@link OutOfMemoryError}. */
 public final class CappedHeap {
@@ -17,6 +18,7 @@ public final class CappedHeap {
             throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(ProcessHandle.current().info().command().orElseThrow());
+        command.add("-Dmailrewind.request_timeout_ms=" + ShardClient.MAILBOX_TIMEOUT.toMillis());
         command.addAll(javaOptions);
         command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", mainClass.getName()));
         command.addAll(List.of(arguments));
