@@ -9,6 +9,11 @@
   </parent>
   <artifactId>mailrewind-smtp</artifactId>
   <description>SMTP and LMTP sessions.</description>
+  <properties>
+    <!-- These tests have no shard whose requests could expire. -->
+    <test.request.timeout.ms>2000</test.request.timeout.ms>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.mailrewind</groupId>

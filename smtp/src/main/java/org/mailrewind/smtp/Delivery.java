@@ -344,8 +344,8 @@ final class Delivery {
         } else {
             completion.setIdentifiedFingerprint(identity.exactFingerprint());
         }
-        CompletableFuture<MailboxResponse> call = server.client()
-                .call(createRequest(copy).setCompleteDelivery(completion).build());
+        CompletableFuture<MailboxResponse> call = limitCompletionWait(server.client()
+                .call(createRequest(copy).setCompleteDelivery(completion).build()));
         cancelIfSenderLeaves(call, ShardClient.MAILBOX_TIMEOUT.toMillis());
         return call.thenComposeAsync(
                         response -> response.getDelivered().getDuplicate()
@@ -353,6 +353,28 @@ final class Delivery {
                                 : CompletableFuture.completedFuture(copy.outcome),
                         channel.eventLoop())
                 .exceptionallyAsync(_ -> copy.outcome = DeliveryOutcome.UNKNOWN, channel.eventLoop());
+    }
+
+    /**
+     * During an undo, an email with a Message-ID gets its 250 by the delivery's deadline, and its completion continues. That only
+     * shortens the time in which the same bytes are a repeat. An anonymous email's completion decides whether it has a copy of its own.
+     */
+    private CompletableFuture<MailboxResponse> limitCompletionWait(CompletableFuture<MailboxResponse> completion) {
+        if (identity.anonymous() || !server.client().isUndoActive()) {
+            return completion;
+        }
+        CompletableFuture<MailboxResponse> awaited = completion
+                .copy()
+                .completeOnTimeout(
+                        MailboxResponse.getDefaultInstance(),
+                        uploadClient.limitTimeout(ShardClient.MAILBOX_TIMEOUT).toNanos(),
+                        TimeUnit.NANOSECONDS);
+        awaited.whenComplete((_, failure) -> {
+            if (failure != null) {
+                completion.cancel(false);
+            }
+        });
+        return awaited;
     }
 
     /**

@@ -207,6 +207,18 @@ class DeliveryFailureTest extends SmtpFixture {
         startData(openSession(SMTP), "incomplete").send(ANONYMOUS_EMAIL, ".").expectClose();
     }
 
+    @Test
+    void slowCompletionDuringAnUndoContinuesAfterTheReply() throws Exception {
+        shards.isUndoActive = true;
+        CompletableFuture<MailboxResponse> completion = shards.intercept(COMPLETE_DELIVERY, "slow");
+
+        SmtpTestClient client = startData(openSession(SMTP), "slow").send(EMAIL, ".");
+
+        client.expect("250").send("QUIT").expect("221").expectClose();
+        assertThat(shards.listRequests(COMPLETE_DELIVERY)).hasSize(1);
+        assertThat(completion).isNotDone();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"DELIVER", "COMPLETE_DELIVERY"})
     void callIsCancelledWhenItsSenderLeaves(MailboxRequest.OperationCase operation) throws Exception {

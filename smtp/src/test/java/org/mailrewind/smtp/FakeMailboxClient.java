@@ -36,6 +36,7 @@ final class FakeMailboxClient implements MailboxClient {
     private final RecipientDeferrals deferrals = new RecipientDeferrals();
 
     volatile int shardCount = 1;
+    volatile boolean isUndoActive;
     volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
 
     /** Answers the matching requests with the returned future, which the test completes. */
@@ -79,6 +80,11 @@ final class FakeMailboxClient implements MailboxClient {
     @Override
     public int getShardCount() {
         return shardCount;
+    }
+
+    @Override
+    public boolean isUndoActive() {
+        return isUndoActive;
     }
 
     @Override
