@@ -160,25 +160,29 @@ class FullDiskTest {
     @Test
     void newLeaderReleasesTheBallastIfItCannotApplyAnEarlierEntry() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3, NO_DEMOTION)) {
-            Node leader = cluster.waitForLeader();
-            List<Node> followers = cluster.listOthers(leader);
-            for (Node node : followers) {
+            cluster.waitForLeader();
+            for (Node node : cluster.nodes) {
                 waitUntil("the ballast", () -> Files.exists(node.directory.resolve("ballast")));
                 node.state.diskFull = true;
             }
-            var _ = leader.propose("a");
-            waitUntil(
-                    "the entry",
-                    () -> followers.stream()
-                            .anyMatch(
-                                    node -> node.group.findFailure().orElse("").contains("needs free disk space")));
-            followers.forEach(node -> node.freeBytes = 0);
+            for (Node node : cluster.nodes) {
+                waitUntil("an entry that cannot be applied", () -> {
+                    var _ = cluster.nodes.stream()
+                            .map(other -> other.propose("a"))
+                            .toList();
+                    return node.group.findFailure().orElse("").contains("needs free disk space");
+                });
+            }
+            cluster.nodes.forEach(node -> node.freeBytes = 0);
 
-            leader.kill();
+            cluster.nodes.stream()
+                    .filter(node -> node.group.isLeader())
+                    .findFirst()
+                    .ifPresent(Node::kill);
 
             waitUntil(
                     "the release",
-                    () -> followers.stream().anyMatch(node -> Files.notExists(node.directory.resolve("ballast"))));
+                    () -> cluster.nodes.stream().anyMatch(node -> Files.notExists(node.directory.resolve("ballast"))));
         }
     }
 }
