@@ -34,6 +34,11 @@ final class CommitBalancer {
     /** The last mailboxes may be large ones, whose work a hand-over would discard. */
     private static final long MIN_MOVED_MAILBOX_COUNT = 256;
 
+    /** Each move pauses its shard's clients, and erratic rates make most nodes look late in turn. */
+    private static final int SHARDS_PER_MOVE = 6;
+
+    private static final int MIN_MOVE_LIMIT = 8;
+
     /** @param successors the nodes that could take over now */
     record ShardCommit(int shard, String leader, List<String> successors, long uncommittedCount) {}
 
@@ -87,7 +92,8 @@ final class CommitBalancer {
         // A node without any progress is frozen or about to be replaced, which an election handles.
         List<NodeState> sources = new ArrayList<>(
                 nodes.values().stream().filter(node -> node.rate > 0).toList());
-        while (!sources.isEmpty()) {
+        int maxMoveCount = Math.max(MIN_MOVE_LIMIT, commits.size() / SHARDS_PER_MOVE);
+        while (!sources.isEmpty() && destinationsByShard.size() < maxMoveCount) {
             NodeState source = Collections.max(sources, Comparator.comparingDouble(NodeState::estimateRemainingMs));
             if (source.estimateRemainingMs() <= lateMs) {
                 break;
@@ -117,10 +123,8 @@ final class CommitBalancer {
             return;
         }
         leader.uncommittedCount += commit.uncommittedCount();
-        if (destination != null && !destination.equals(commit.leader())) {
-            // The hand-over has failed, so another successor may be tried.
-            destinationsByShard.remove(commit.shard());
-        } else if (destination == null && commit.uncommittedCount() >= MIN_MOVED_MAILBOX_COUNT) {
+        // A hand-over that has timed out can still succeed, so no other successor is tried.
+        if (destination == null && commit.uncommittedCount() >= MIN_MOVED_MAILBOX_COUNT) {
             leader.movableShards.add(commit);
         }
     }

@@ -111,7 +111,9 @@ final class LeaderBalancer {
     }
 
     private void startTerm(Shard shard, String leader, long nowMs) {
-        boolean isHandOver = shard.isMoving() && leader.equals(shard.assignedLeader);
+        // An excluded successor has finished its hand-over after the timeout.
+        boolean isHandOver =
+                (shard.isMoving() && leader.equals(shard.assignedLeader)) || shard.exclusions.containsKey(leader);
         if (isHandOver && shares.apply(shard.leader) == LeaderShare.NONE) {
             shard.undoEvacuationCount++;
         }

@@ -142,6 +142,24 @@ class LeaderBalancerTest {
     }
 
     @Test
+    void slowHandOversMoveEachShardOfACommitOnce() {
+        cluster.handOverDelayMs = 3_000;
+
+        cluster.runCommit(node -> node % 11 == 0 ? 0.05 : 0.2);
+
+        assertThat(cluster.getMaxTerm()).isEqualTo(2);
+    }
+
+    @Test
+    void commitWithErraticRatesMovesASixthOfTheShardsAtMost() {
+        Random random = new Random(1);
+
+        cluster.runCommit(_ -> random.nextInt(3) == 0 ? 0.7 : 0.02);
+
+        assertThat(cluster.handOverCount).isLessThanOrEqualTo(LeaderSimulation.SHARD_COUNT / 6);
+    }
+
+    @Test
     void commitOfEqualNodesWithVaryingRatesMovesAlmostNothing() {
         Random random = new Random(1);
         assertThat(cluster.runCommit(_ -> random.nextDouble(0.6, 1.4))).isLessThanOrEqualTo(5_750);

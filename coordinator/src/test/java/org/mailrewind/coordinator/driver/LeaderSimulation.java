@@ -47,6 +47,9 @@ final class LeaderSimulation {
 
     IntFunction<NodeDelays> delays = _ -> HEALTHY;
     boolean isUndoRunning;
+    /** The time from a leader's receipt of an assignment to its successor's term. */
+    long handOverDelayMs;
+
     long nowMs;
     int handOverCount;
     int verdictCount;
@@ -59,6 +62,9 @@ final class LeaderSimulation {
     private final long[] leaderSinceMs = new long[SHARD_COUNT];
     private final long[] returnDueMs = new long[SHARD_COUNT];
     private final Map<Integer, Long> uncommittedCounts = new HashMap<>();
+    private final Map<Integer, HandOver> delayedHandOvers = new HashMap<>();
+
+    private record HandOver(int successor, long endMs) {}
 
     LeaderSimulation() {
         Arrays.setAll(leaders, shard -> listReplicas(shard).getFirst());
@@ -94,6 +100,10 @@ final class LeaderSimulation {
                 .filter(node -> !downNodes.contains(node))
                 .mapToObj(this::countLeaders)
                 .toList();
+    }
+
+    long getMaxTerm() {
+        return Arrays.stream(terms).max().orElseThrow();
     }
 
     boolean hasPreferredLeaders() {
@@ -143,6 +153,12 @@ final class LeaderSimulation {
                 startTerm(shard, survivors.getFirst());
             }
         }
+        delayedHandOvers.forEach((shard, handOver) -> {
+            if (nowMs >= handOver.endMs()) {
+                startTerm(shard, handOver.successor());
+            }
+        });
+        delayedHandOvers.values().removeIf(handOver -> nowMs >= handOver.endMs());
         int slowCount = detector.listSlowKeys().size();
         for (int node = (int) (nowMs / STEP_MS % 2); node < NODE_COUNT; node += 2) {
             if (!downNodes.contains(node)) {
@@ -181,9 +197,14 @@ final class LeaderSimulation {
             if ((assigned != null || nowMs >= returnDueMs[shard])
                     && successor != node
                     && !downNodes.contains(successor)
-                    && !refusingNodes.contains(successor)) {
+                    && !refusingNodes.contains(successor)
+                    && !delayedHandOvers.containsKey(shard)) {
                 handOverCount++;
-                startTerm(shard, successor);
+                if (handOverDelayMs == 0) {
+                    startTerm(shard, successor);
+                } else {
+                    delayedHandOvers.put(shard, new HandOver(successor, nowMs + handOverDelayMs));
+                }
             }
         }
     }

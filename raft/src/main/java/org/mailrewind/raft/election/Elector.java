@@ -118,6 +118,8 @@ public final class Elector {
     private long highestTerm;
     private boolean termsSkipped;
     private int failedCampaignCount;
+    /** Limits {@link #yieldToCandidate} to once per campaign, because the candidate may be unable to win. */
+    private boolean hasYielded;
 
     public Elector(
             NodeContext context,
@@ -350,7 +352,11 @@ public final class Elector {
         refreshFence(node.getTerm());
         detector.onTick();
         boolean due = tick - lastActivityTick < EAGER_PROBING_TICKS || tick % SLOW_PROBING_TICKS == 0;
-        if (due && (fence.floors() == null || detector.isHeartbeatLate() || tick % KEEPALIVE_PROBING_TICKS == 0)) {
+        if (due
+                && (fence.floors() == null
+                        || detector.isHeartbeatLate()
+                        || isCampaignDue()
+                        || tick % KEEPALIVE_PROBING_TICKS == 0)) {
             probePeers();
         }
         campaignIfSupported();
@@ -385,6 +391,7 @@ public final class Elector {
         }
         lastActivityTick = tick;
         failedCampaignCount = 0;
+        hasYielded = false;
         termsSkipped = false;
         earliestGrantTick = 0;
         grantTicks.clear();
@@ -433,17 +440,20 @@ public final class Elector {
         if (peer.equals(context.address()) || !probesInFlight.add(peer)) {
             return;
         }
+        boolean isDue = isCampaignDue();
         ProbeRequest request = createProbeRequest(context.address(), node.getGroupId(), lastEntry)
                 .setReceiverState(StoredIndexes.findWitnessedState(
                         storageState.get().storedIndexes(), peer.toString(), node.getTerm()))
                 .setLeaderless(getRemoteLeader() == null)
+                .setReadyToCampaign(isDue && fence.lifted() && !retired && storageAllowsCampaign.getAsBoolean())
                 .setHoldsAllCommittedEntries(holdsAllCommittedEntries())
                 .build();
         long sendNanos = System.nanoTime();
         context.client()
                 .call(peer, LibraryProtocol.PROBE, request, PROBE_TIMEOUT)
                 .whenCompleteAsync(
-                        (response, failure) -> onProbeResult(peer, sendNanos, response, failure), Workers::runBlocking);
+                        (response, failure) -> onProbeResult(peer, sendNanos, isDue, response, failure),
+                        Workers::runBlocking);
     }
 
     public static ProbeRequest.Builder createProbeRequest(NodeAddress sender, String groupId, LogPosition lastEntry) {
@@ -454,8 +464,13 @@ public final class Elector {
                 .setLastLogIndex(lastEntry.index());
     }
 
+    /** @param wasCampaignDue a grant counts only for a probe that has announced the campaign, so that one of two candidates yields */
     private synchronized void onProbeResult(
-            NodeAddress peer, long sendNanos, @Nullable ProbeResponse response, @Nullable Throwable failure) {
+            NodeAddress peer,
+            long sendNanos,
+            boolean wasCampaignDue,
+            @Nullable ProbeResponse response,
+            @Nullable Throwable failure) {
         probesInFlight.remove(peer);
         if (!node.getNodeState().isActive()) {
             return;
@@ -483,7 +498,11 @@ public final class Elector {
                 precedingVoters.remove(peer);
             }
             if (response.getWouldVote()) {
-                grantTicks.put(peer, tick);
+                if (wasCampaignDue) {
+                    grantTicks.put(peer, tick);
+                } else if (isCampaignDue()) {
+                    probe(peer, node.getLastEntry());
+                }
             } else if (getRemoteLeader() == null && tick < rapidProbingEndTick) {
                 runAfter(RAPID_PROBING_DELAY_NANOS, () -> probe(peer, node.getLastEntry()));
             }
@@ -530,9 +549,27 @@ public final class Elector {
         return false;
     }
 
-    private void campaignIfSupported() {
+    /** Returns whether no leader, rank or backoff defers this replica's campaign. */
+    public synchronized boolean isCampaignDue() {
         boolean outranked = tick < rankDeadlineTick && !precedingVoters.isEmpty();
-        if (getRemoteLeader() != null || outranked || tick < earliestCampaignTick || node.getLeaderTerm() != 0) {
+        return getRemoteLeader() == null && !outranked && tick >= earliestCampaignTick && node.getLeaderTerm() == 0;
+    }
+
+    /**
+     * Defers this replica's campaign for a ready {@code candidate} that could get its vote. On a busy node the vote request can
+     * take longer than a rank's delay, and a second campaign would split the vote (journal/bugs/zone-stall.md).
+     */
+    private void yieldToCandidate(NodeAddress candidate) {
+        List<NodeAddress> voters = node.getMembership().listAllVoters();
+        boolean precedesCandidate = isCampaignDue() && voters.indexOf(context.address()) < voters.indexOf(candidate);
+        if (!hasYielded && !precedesCandidate && getRemoteLeader() == null) {
+            hasYielded = true;
+            deferCampaign(context.getElectionTicks());
+        }
+    }
+
+    private void campaignIfSupported() {
+        if (!isCampaignDue()) {
             return;
         }
         Membership membership = node.getMembership();
@@ -547,6 +584,7 @@ public final class Elector {
             deferCampaign(backoffTicks + ThreadLocalRandom.current().nextInt(backoffTicks + 1));
             earliestGrantTick = tick + context.getElectionTicks() / 2;
             grantTicks.clear();
+            hasYielded = false;
             context.registry().counter("mailrewind.raft.campaigns").increment();
             Workers.runBlocking(() -> node.campaignAfter(term));
         }
@@ -583,6 +621,9 @@ public final class Elector {
         }
         ReplicaReport own = createOwnReport();
         LogPosition candidateEntry = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+        if (isFromVoter && request.getReadyToCampaign() && candidateEntry.isAtLeast(own.lastEntry())) {
+            yieldToCandidate(sender);
+        }
         boolean leading = node.getLeaderTerm() != 0;
         return ProbeResponse.newBuilder()
                 .setRunning(true)

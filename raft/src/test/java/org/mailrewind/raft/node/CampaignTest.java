@@ -6,16 +6,21 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.State;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.mailrewind.raft.election.Elector;
 import org.mailrewind.raft.jraft.PatchedNodeImpl;
 import org.mailrewind.raft.membership.Membership;
 import org.mailrewind.raft.node.TestCluster.Node;
+import org.mailrewind.raft.proto.ProbeRequest;
 import org.mailrewind.raft.replication.NodeContext;
 import org.mailrewind.raft.wal.LogWriter;
+import org.mailrewind.rpc.NodeAddress;
 
 class CampaignTest {
     /**
@@ -51,6 +56,47 @@ class CampaignTest {
             second.get();
             assertThat(node.getTerm()).isEqualTo(term + 2);
         }
+    }
+
+    @Test
+    void voterDefersItsCampaignOnceForAReadyCandidate(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3, TestCluster.NO_DEMOTION)) {
+            cluster.append("a");
+            cluster.waitForValues("a");
+            List<NodeAddress> voters = cluster.waitForLeader().group.getStatus().voters();
+            cluster.nodes.forEach(Node::kill);
+            Node last = cluster.nodes.stream()
+                    .filter(node -> node.address.equals(voters.getLast()))
+                    .findFirst()
+                    .orElseThrow();
+            last.start();
+            Incarnation<?, ?> replica = findIncarnation(last);
+            Elector elector = replica.elector;
+            ProbeRequest probe = Elector.createProbeRequest(
+                            voters.getFirst(), TestCluster.GROUP, replica.node.getLastEntry())
+                    .setReadyToCampaign(true)
+                    .build();
+            TestCluster.waitUntil("a due campaign", elector::isCampaignDue);
+
+            // The monitor keeps the node's own ticks out.
+            synchronized (elector) {
+                int deferredTickCount = 0;
+                elector.onProbe(probe);
+                while (!elector.isCampaignDue() && deferredTickCount < 100) {
+                    elector.onTick();
+                    elector.onProbe(probe);
+                    deferredTickCount++;
+                }
+                assertThat(deferredTickCount).isBetween(1, 99);
+            }
+        }
+    }
+
+    private static Incarnation<?, ?> findIncarnation(Node node) throws Exception {
+        Map<?, ?> supervisors = (Map<?, ?>)
+                ReflectionSupport.tryToReadFieldValue(JRaftNode.class.getDeclaredField("replicas"), node.raft)
+                        .get();
+        return ((ReplicaSupervisor<?, ?>) supervisors.get(TestCluster.GROUP)).getRunning();
     }
 
     /** Returns when the campaign waits for the log or for another campaign, and not for a briefly held lock. */
