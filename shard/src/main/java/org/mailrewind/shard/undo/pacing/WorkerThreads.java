@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -75,6 +76,10 @@ public final class WorkerThreads implements ThreadFactory {
     }
 
     private static Optional<CpuUsage> readUsage() {
+        // A starved worker can keep the controller's own thread at a safepoint, so nothing could take the policy back.
+        if (!SchedulingGroups.isSoleMember(Path.of("/"), ProcessHandle.current().pid())) {
+            return Optional.empty();
+        }
         return CpuTimes.readCurrent().map(times -> new CpuUsage(times, SYSTEM.getProcessCpuTime()));
     }
 
