@@ -9,4 +9,8 @@
 **Cause.** `StepDriver.onOutcome` asks the earlier leader for each further part, also for those that only fold the overlay. `FollowerWorker.continueStage`
 answers once that follower has applied the previous part. An idle follower learns the commit index from the library's heartbeat, every 312 ms, and a busy one applies every 200 ms.
 
-Open.
+**Fix.** The leader folds a published stage itself. A follower that is asked for a part takes the request's index as committed, if it has stored an entry of the request's term there.
+
+**Rejected.** An extra heartbeat of the library announces only what the leader knows the follower to have, which is late for a deferred follower.
+
+**Tests.** `WorkDistributionTest.earlierLeaderNeedsNoHeartbeatAndDoesNotFoldItsStage`, and the script for the Raft layer's part.

@@ -68,6 +68,13 @@ public interface RaftGroup<A, R> {
         return readBarrier();
     }
 
+    /**
+     * Lets a follower apply its log up to {@code index} without waiting for the next heartbeat. It may do nothing, and never blocks.
+     *
+     * @param index an index that the leader of {@code term} has applied during its leadership
+     */
+    default void learnCommit(long term, long index) {}
+
     /** Returns whether this replica believes that it is the serving leader. Only {@link #readBarrier} proves it. */
     boolean isLeader();
 

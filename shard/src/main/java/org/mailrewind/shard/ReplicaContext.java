@@ -68,6 +68,11 @@ final class ReplicaContext implements ShardContext {
     }
 
     @Override
+    public void learnCommit(long term, long index) {
+        replica.getGroup().learnCommit(term, index);
+    }
+
+    @Override
     public ShardView openView() {
         return replica.openBulkView();
     }

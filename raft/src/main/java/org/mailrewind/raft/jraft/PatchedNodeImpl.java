@@ -149,6 +149,26 @@ public final class PatchedNodeImpl extends NodeImpl {
         getBallotBox().setLastCommittedIndex(index);
     }
 
+    /** See {@link org.mailrewind.raft.RaftGroup#learnCommit}. */
+    public void learnCommit(long term, long index) {
+        if (!tryLockBriefly(writeLock)) {
+            return;
+        }
+        try {
+            // One leader has written all entries of a term. The state must not get ahead of the stored log.
+            if (getNodeState() == State.STATE_FOLLOWER
+                    && getTerm() == term
+                    && index > getCommitIndex()
+                    && getLogManager().isDurable(index)
+                    && getLogManager().getTerm(index) == term
+                    && getFsmCaller().hasAvailableCapacity(1)) {
+                restoreCommitIndex(index);
+            }
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
     private BallotBox getBallotBox() {
         return (BallotBox) BALLOT_BOX.get(this);
     }

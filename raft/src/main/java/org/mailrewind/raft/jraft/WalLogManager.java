@@ -244,6 +244,10 @@ public final class WalLogManager implements LogManager {
         return Math.min(committedIndex, durableIndex);
     }
 
+    boolean isDurable(long index) {
+        return index <= durableIndex;
+    }
+
     /** Returns the last index that the latest durable checkpoint includes, or 0. */
     synchronized long getCheckpointIndex() {
         return checkpointId.getIndex();

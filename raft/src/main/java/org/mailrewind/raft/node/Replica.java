@@ -128,6 +128,14 @@ final class Replica<A, R> implements RaftGroup<A, R> {
     }
 
     @Override
+    public void learnCommit(long term, long index) {
+        Incarnation<A, R> running = supervisor.getRunning();
+        if (running != null && !running.isFenced()) {
+            running.node.learnCommit(term, index);
+        }
+    }
+
+    @Override
     public boolean isLeader() {
         Incarnation<A, R> running = supervisor.getRunning();
         return running != null && running.getServingLeadership() != null;

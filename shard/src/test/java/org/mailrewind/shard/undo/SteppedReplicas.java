@@ -229,6 +229,11 @@ final class SteppedReplicas implements AutoCloseable {
         }
 
         @Override
+        public void learnCommit(long leaderTerm, long index) {
+            applyLog();
+        }
+
+        @Override
         public List<NodeAddress> listFollowers() {
             return replicas.stream()
                     .filter(replica -> !equals(replica))

@@ -144,6 +144,27 @@ class WorkDistributionTest {
     }
 
     @Test
+    void earlierLeaderNeedsNoHeartbeatAndDoesNotFoldItsStage() throws IOException {
+        startGroup(CACHE_BYTES, 1, 300);
+        runStep(UNDO_STEP_REPLAY);
+        Replica earlier = group.getLeader();
+
+        runStep(UNDO_STEP_COMMIT, _ -> {
+            if (!earlier.isLagging
+                    && earlier.read(view -> view.findMailbox(getId(0)).hasOpenStage())) {
+                earlier.isLagging = true;
+                group.changeLeader();
+            }
+        });
+
+        assertThat(group.countReplayedVerbs()).isEqualTo(emailCount);
+        boolean hasFolded = earlier.read(view -> view.findMailbox(getId(0)).hasAppliedUndo(1));
+        assertThat(hasFolded).isFalse();
+        earlier.isLagging = false;
+        checkResult("Junk");
+    }
+
+    @Test
     void stageOfALostReplicaStartsAgain() throws IOException {
         startGroup(CACHE_BYTES, 1, 300);
         runStep(UNDO_STEP_REPLAY);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.rpc.NodeAddress;
@@ -11,6 +12,7 @@ import org.mailrewind.shard.proto.FollowerResult;
 import org.mailrewind.shard.proto.FollowerTask;
 import org.mailrewind.shard.undo.worker.MailboxResult;
 import org.mailrewind.store.ShardView;
+import org.mailrewind.store.StoredMailbox;
 
 /**
  * Gets the further parts of a staged cutover from the earlier leader that opened the stage. No other replica can continue a
@@ -34,6 +36,20 @@ final class RemoteStages {
         return candidatesById.containsKey(id);
     }
 
+    /** Returns whether a follower must build the mailbox's next part. Any replica can fold a published stage. */
+    boolean needsFollower(MailboxId id) {
+        if (isRemote(id)) {
+            try (ShardView view = step.shard().openView()) {
+                StoredMailbox mailbox = view.findMailbox(id);
+                if (mailbox == null
+                        || mailbox.hasAppliedUndo(step.state().getRepair().getUndo())) {
+                    candidatesById.remove(id);
+                }
+            }
+        }
+        return isRemote(id);
+    }
+
     /**
      * Asks for the mailbox's next part. The future completes on the leader thread, with {@link MailboxResult.Built} or, if no
      * follower continues the stage, with {@link MailboxResult.ForeignStage}.
@@ -43,6 +59,10 @@ final class RemoteStages {
                 FollowerTask.newBuilder().addMailboxes(id.value()).setWritesHeld(areWritesHeld);
         try (ShardView view = step.shard().openView()) {
             task.setStageIndex(view.getAppliedIndex());
+        }
+        // A follower takes the index as committed in the task's term, so the view must precede the leadership's end.
+        if (step.events().isStopped()) {
+            return CompletableFuture.failedFuture(new CancellationException("the step has stopped"));
         }
         CompletableFuture<MailboxResult> part = new CompletableFuture<>();
         CompletableFuture<?>[] answers = candidatesById.getOrDefault(id, followers).stream()

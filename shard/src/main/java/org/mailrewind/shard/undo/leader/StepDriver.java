@@ -184,7 +184,7 @@ final class StepDriver {
             case DONE -> endMailbox(id, new MailboxStatus.Finished());
             case CONTINUE -> {
                 // While the step is paused the mailbox waits in its queue, and a local task then finds the stage again.
-                if (remoteStages.isRemote(id) && !paused && !worker.isSkipped(id)) {
+                if (remoteStages.needsFollower(id) && !paused && !worker.isSkipped(id)) {
                     table.setStatus(id, new MailboxStatus.Assigned());
                     continueRemoteStage(id);
                 } else {

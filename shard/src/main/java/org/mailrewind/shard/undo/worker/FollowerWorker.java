@@ -88,6 +88,7 @@ public final class FollowerWorker {
     }
 
     private boolean hasApplied(FollowerTask task) {
+        shard.learnCommit(task.getTerm(), task.getStageIndex());
         try (ShardView view = shard.openView()) {
             return view.getAppliedIndex() >= task.getStageIndex();
         }

@@ -36,6 +36,9 @@ public interface ShardContext {
     /** Completes once a new view holds every entry committed before this call. */
     CompletableFuture<Void> readBarrier();
 
+    /** See {@link org.mailrewind.raft.RaftGroup#learnCommit}. */
+    default void learnCommit(long term, long index) {}
+
     /** Opens a consistent view of the local state, whose scans bypass the block cache. It costs microseconds. */
     ShardView openView();
 
