@@ -6,8 +6,11 @@ import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_COMMIT;
 import static org.mailrewind.client.proto.UndoStep.UNDO_STEP_REPLAY;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +21,14 @@ import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.shard.undo.state.CutoverApplier;
+import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.state.UndoRows;
+import org.mailrewind.shard.undo.worker.CutoverBuilder;
+import org.mailrewind.shard.undo.worker.MailboxReplayer;
+import org.mailrewind.store.StoredMailbox;
 
 /** Undo 1 files a discarded email into INBOX, and undo 2 files an email of a later range into Archive. */
 class ConcurrentUndoTest extends UndoFixture {
@@ -103,6 +113,69 @@ class ConcurrentUndoTest extends UndoFixture {
         runStep(1, UNDO_STEP_COMMIT);
         runStep(2, UNDO_STEP_COMMIT);
         assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+    }
+
+    /** With 20 emails, the cutover of undo 1 has several parts. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 1", "2, 1, 1", "1, 2, 20", "2, 1, 20"})
+    void commitOfAMailboxOvertakesThatOfAll(long wideUndo, long nestedUndo, int emailCount) {
+        activateFilter("discard;");
+        IntStream.range(1, emailCount).forEach(index -> deliverEmail("early " + index));
+        createIncidents();
+        runStep(wideUndo, UNDO_STEP_REPLAY);
+        directive.setPaused(true);
+        sendCommit(wideUndo);
+        ByteString outdatedCommand = buildFirstCommand(wideUndo);
+        directive.setPaused(false).getScopeBuilder().addAddresses(ADDRESS);
+        runStep(nestedUndo, UNDO_STEP_REPLAY);
+        directive.setPaused(true);
+
+        assertThat(sendCommit(nestedUndo).getAwaitedUndo()).isZero();
+        engine.context.propose(outdatedCommand).join();
+        assertThat(readMailbox(ADDRESS, StoredMailbox::hasOverlay)).isFalse();
+        assertThat(listMessages()).isEmpty();
+
+        directive.setPaused(false);
+        runStep(nestedUndo, UNDO_STEP_COMMIT);
+        engine.context.propose(outdatedCommand).join();
+        assertThat(listMessages()).hasSize(nestedUndo == 1 ? emailCount : 1);
+
+        directive.clearScope();
+        runStep(wideUndo, UNDO_STEP_COMMIT);
+        assertThat(listMessages()).hasSize(emailCount + 1).contains("Archive: second", "INBOX: first");
+        verifyUndo();
+    }
+
+    @Test
+    void nestedCommitCanBeInspectedAfterALaterUndoHasPrecededIt() {
+        createIncidents();
+        runStep(2, UNDO_STEP_REPLAY);
+        directive.setPaused(true);
+        sendCommit(2);
+        engine.context.propose(buildFirstCommand(2)).join();
+        directive.setPaused(false).getScopeBuilder().addAddresses(ADDRESS);
+        runStep(1, UNDO_STEP_REPLAY);
+        runStep(1, UNDO_STEP_COMMIT);
+        ControlRequest.Builder inspect = ControlRequest.newBuilder()
+                .setInspectUndo(
+                        InspectUndo.newBuilder().setUndo(1).setAddress(ADDRESS).setIncludeTimelines(true));
+
+        assertThat(call(inspect).getUndoMailbox().getChangesJson()).contains("first");
+        directive.clearScope();
+        runStep(2, UNDO_STEP_COMMIT);
+        assertThat(call(inspect).getUndoMailbox().getChangesJson()).contains("first");
+        assertThat(listMessages()).containsExactly("Archive: second", "INBOX: first");
+        verifyUndo();
+    }
+
+    private ByteString buildFirstCommand(long undo) {
+        return readMailbox(ADDRESS, mailbox -> {
+            ShardPlan plan = ShardPlan.create(mailbox.getShard(), UndoRows.findState(mailbox.getShard(), undo));
+            CutoverBuilder builder =
+                    new CutoverBuilder(undo, 1, new MailboxReplayer(plan, new Address(ADDRESS), mailbox), 8);
+            return CutoverApplier.createCommand(undo, List.of(builder.buildNextPart(mailbox, 1, () -> false)))
+                    .toByteString();
+        });
     }
 
     @Test

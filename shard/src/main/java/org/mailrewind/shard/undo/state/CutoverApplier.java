@@ -42,8 +42,10 @@ public final class CutoverApplier {
         List<CutoverOutcome> outcomes = new ArrayList<>(command.getPartsCount());
         List<CutoverPart> effectiveParts = new ArrayList<>(command.getPartsCount());
         for (CutoverPart part : command.getPartsList()) {
-            if (isSkipped(new MailboxId(part.getMailbox()), state, transaction.getReader())) {
-                // The part was built before the skip. The leader's next attempt ends the mailbox.
+            MailboxId id = new MailboxId(part.getMailbox());
+            if (isSkipped(id, state, transaction.getReader()) || NestedCommits.isReserved(state, id)) {
+                // The part was built before the skip or the reservation. The leader's next attempt ends or defers the
+                // mailbox.
                 outcomes.add(CutoverOutcome.CONTINUE);
                 continue;
             }
@@ -57,7 +59,7 @@ public final class CutoverApplier {
                         transaction));
                 continue;
             }
-            PartApplier.Result result = transaction.applyPart(new MailboxId(part.getMailbox()), undo, part.getData());
+            PartApplier.Result result = transaction.applyPart(id, undo, part.getData());
             if (result == PartApplier.Result.COMPLETED || result == PartApplier.Result.PUBLISHED) {
                 effectiveParts.add(part);
             }

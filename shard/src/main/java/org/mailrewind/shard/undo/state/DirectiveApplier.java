@@ -148,6 +148,9 @@ public final class DirectiveApplier {
             beginStep(directive, repair, next, transaction);
         }
         UndoRows.writeState(transaction, next.build());
+        if (directive.getStep() == UNDO_STEP_COMMIT) {
+            NestedCommits.updateReservations(transaction);
+        }
     }
 
     private static boolean repeatsReplay(UndoDirective directive, UndoState current) {
@@ -191,11 +194,13 @@ public final class DirectiveApplier {
             }
             if (state.getExtent().getKeepsOpen()) {
                 CommitStages.finishStage(state, transaction);
+                NestedCommits.updateReservations(transaction);
                 return;
             }
             long endPosition = reader.getPosition();
             UndoPins.pinCommit(transaction, state, endPosition);
-            ResolvedRepair.Builder committed = state.getRepair().toBuilder().setCutoverEndPosition(endPosition);
+            ResolvedRepair.Builder committed =
+                    NestedCommits.getRepairWithStart(reader, state).toBuilder().setCutoverEndPosition(endPosition);
             if (state.hasExtent()) {
                 committed.setExtent(state.getExtent());
             }
@@ -221,6 +226,9 @@ public final class DirectiveApplier {
             UndoPins.unpinStep(transaction, state.getSlot());
         }
         UndoRows.writeState(transaction, state.toBuilder().setDone(true).build());
+        if (state.getStep() == UNDO_STEP_COMMIT) {
+            NestedCommits.updateReservations(transaction);
+        }
     }
 
     private static void beginStep(
@@ -415,7 +423,7 @@ public final class DirectiveApplier {
     private static void discardSkippedStages(UndoState state, ShardTransaction transaction) {
         for (String address : state.getSkippedAddressesList()) {
             MailboxId id = MailboxId.of(new Address(address));
-            if (transaction.getReader().findMailbox(id) != null) {
+            if (transaction.getReader().findMailbox(id) != null && !NestedCommits.isReserved(state, id)) {
                 transaction.discardStage(id);
             }
         }

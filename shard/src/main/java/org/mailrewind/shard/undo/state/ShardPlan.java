@@ -126,7 +126,8 @@ public final class ShardPlan {
     /** Returns the repairs that may have cut a mailbox over. */
     private static List<ResolvedRepair> listAppliedRepairs(ShardReader reader) {
         List<ResolvedRepair> repairs = UndoRows.listCommitted(reader);
-        UndoRows.listCommittingStates(reader).forEach(state -> repairs.add(state.getRepair()));
+        UndoRows.listCommittingStates(reader)
+                .forEach(state -> repairs.add(NestedCommits.getRepairWithStart(reader, state)));
         return repairs;
     }
 

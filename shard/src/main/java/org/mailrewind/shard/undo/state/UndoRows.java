@@ -113,7 +113,7 @@ public final class UndoRows {
 
     /**
      * Returns the undo whose commit must finish before {@code directive} can apply to {@code current}, or zero. A mailbox
-     * has one overlay, so the commits of overlapping scopes run one after the other.
+     * has one overlay, so the commits of overlapping scopes run one after the other, except for {@link NestedCommits}.
      */
     public static long findAwaitedUndo(ShardReader reader, UndoDirective directive, UndoState current) {
         for (long undo : directive.getPrecedingUndosList()) {
@@ -131,6 +131,8 @@ public final class UndoRows {
                 .map(UndoState::getRepair)
                 .filter(other -> UndoScopes.overlaps(
                         other.getScope(), current.getRepair().getScope()))
+                .filter(other ->
+                        !NestedCommits.canNest(reader, current.getRepair().getScope(), other.getScope()))
                 .mapToLong(ResolvedRepair::getUndo)
                 .findFirst()
                 .orElse(0);

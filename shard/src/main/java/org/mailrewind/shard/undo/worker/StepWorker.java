@@ -24,7 +24,9 @@ import org.mailrewind.shard.proto.UndoState;
 import org.mailrewind.shard.undo.pacing.PacedTask;
 import org.mailrewind.shard.undo.pacing.UndoMemory;
 import org.mailrewind.shard.undo.state.DormantMailboxes;
+import org.mailrewind.shard.undo.state.NestedCommits;
 import org.mailrewind.shard.undo.state.ShardPlan;
+import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.userfilter.UserFilterDiffBuilder;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
@@ -134,6 +136,7 @@ public final class StepWorker {
 
     private final class Task {
         private final ShardView view;
+        private final UndoState latestState;
         private final MailboxPrefetcher prefetcher;
         private final PacedTask pace;
         private final Mode mode;
@@ -152,6 +155,8 @@ public final class StepWorker {
 
         Task(ShardView view, PacedTask pace, Mode mode) {
             this.view = view;
+            latestState =
+                    state.getStep() == UndoStep.UNDO_STEP_COMMIT ? UndoRows.readState(view, state.getSlot()) : state;
             prefetcher = new MailboxPrefetcher(view);
             this.pace = pace;
             this.mode = mode;
@@ -247,7 +252,8 @@ public final class StepWorker {
                 mailboxCount++;
                 return FINISHED;
             }
-            if (mode == Mode.FOLLOWER && mailbox.hasOverlay()) {
+            if (NestedCommits.isReserved(latestState, mailbox.getId())
+                    || (mode == Mode.FOLLOWER && mailbox.hasOverlay())) {
                 return returnWork(DEFERRED);
             }
             if (mailbox.hasOpenStage()
