@@ -26,7 +26,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         subprocess.check_output([".ci/build-previous-release", "0.2.0"], text=True).strip())
     with Cluster(arguments.base_port) as cluster:
         cluster.start_cluster(old_launcher)
-        cluster.create_mailboxes([ADDRESS])
+        cluster.create_mailboxes([ADDRESS], old_launcher)
         for number in (1, 2, 3):
             cluster.stop_node(number)
             cluster.start_node(number, launcher=old_launcher)
