@@ -39,7 +39,8 @@ final class OutboxCommands {
     /** Returns the run of the user's script in {@code command}, as its Deliver records it. */
     UserFilterRun completeRun(MailboxCommand command) {
         UserFilterRun run = command.getUserFilter();
-        if (run.getReadsMailbox() && FilterUsage.isAtLimit(log.mailbox(), FilterUsage.Kind.TRACKED_IDS)) {
+        if ((run.getReadsMailbox() || run.getTrackedIdHashesCount() > 0)
+                && FilterUsage.isAtLimit(log.mailbox(), FilterUsage.Kind.TRACKED_IDS)) {
             run = run.toBuilder()
                     .clearTrackedIdHashes()
                     .setIsTrackingDisabled(true)
