@@ -11,6 +11,8 @@ answers once that follower has applied the previous part. An idle follower learn
 
 **Fix.** The leader folds a published stage itself. A follower that is asked for a part takes the request's index as committed, if it has stored an entry of the request's term there.
 
+In a Raft-only loop, a follower applied each 200 KB entry after about 45 ms instead of 300. The script passed once, with 102 s at a load average near 150.
+
 **Rejected.** An extra heartbeat of the library announces only what the leader knows the follower to have, which is late for a deferred follower.
 
 **Tests.** `WorkDistributionTest.earlierLeaderNeedsNoHeartbeatAndDoesNotFoldItsStage`, and the script for the Raft layer's part.

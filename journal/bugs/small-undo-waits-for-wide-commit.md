@@ -8,3 +8,4 @@
 - **A trap:** the plan for inspecting a committed undo omitted a higher undo that ended later, although that can now have cut the mailbox over first. Every commit now records its start.
 - **Cost:** one read of the undo's state per commit task. The wider commit waits for a nested one that is paused.
 - **Tests:** `ConcurrentUndoTest.commitOfAMailboxOvertakesThatOfAll` and `nestedCommitCanBeInspectedAfterALaterUndoHasPrecededIt`.
+  `WorkDistributionTest.nestedCommitSurvivesChangesOfLeader` passed with `-Dnesting.runs=200`.

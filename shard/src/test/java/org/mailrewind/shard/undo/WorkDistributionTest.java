@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -162,6 +164,60 @@ class WorkDistributionTest {
         assertThat(hasFolded).isFalse();
         earlier.isLagging = false;
         checkResult("Junk");
+    }
+
+    /** Undo 2 repairs the later emails of one mailbox, and starts to commit at a random point of the commit of undo 1. */
+    @ParameterizedTest
+    @MethodSource("listNestingSeeds")
+    void nestedCommitSurvivesChangesOfLeader(int seed) throws IOException {
+        Random random = new Random(seed);
+        int emailsPerRange = random.nextBoolean() ? 1 : 40;
+        startGroup(CACHE_BYTES, 3, emailsPerRange);
+        group.applyCommand(
+                Command.newBuilder().setControl(ControlRequest.newBuilder().setCreateSnapshot("boundary")));
+        IntStream.range(0, emailsPerRange).forEach(_ -> deliverEmail(addresses.getFirst()));
+        Point boundary = Point.newBuilder().setSnapshot("boundary").build();
+        directive.setIsConcurrent(true).setFirstOpenUndo(1);
+        UndoDirective.Builder nested =
+                directive.clone().setUndo(2).setSequence(100).setStep(UNDO_STEP_REPLAY);
+        nested.getScopeBuilder().addAddresses(addresses.getFirst());
+        nested.getRepairBuilder().setSince(boundary);
+        directive.getRepairBuilder().setUntil(boundary);
+        runStep(UNDO_STEP_REPLAY);
+        int startRound = random.nextInt(10);
+        Set<UndoStep> finishedSteps = new HashSet<>();
+        IntConsumer driveNestedUndo = round -> {
+            group.advanceTime(30);
+            changeLeaderIf(round < 100 && random.nextInt(15) == 0);
+            if (round >= startRound) {
+                nested.setStep(finishedSteps.isEmpty() ? UNDO_STEP_REPLAY : UNDO_STEP_COMMIT)
+                        .setSequence(100 + Math.min(1, finishedSteps.size()));
+                UndoDirective sent = nested.build();
+                var _ = group.getLeader()
+                        .engine
+                        .handle(ControlRequest.newBuilder().setDirectUndo(sent).build())
+                        .thenAccept(response -> {
+                            if (response.getUndoProgress().getDone()
+                                    && response.getUndoProgress().getSequence() == sent.getSequence()) {
+                                finishedSteps.add(sent.getStep());
+                            }
+                        });
+            }
+        };
+
+        runStep(UNDO_STEP_COMMIT, driveNestedUndo);
+        for (int round = 100;
+                finishedSteps.size() < 2 && !Thread.currentThread().isInterrupted();
+                round++) {
+            driveNestedUndo.accept(round);
+            group.runRound();
+        }
+
+        checkResult("Junk");
+    }
+
+    static IntStream listNestingSeeds() {
+        return IntStream.range(0, Integer.getInteger("nesting.runs", 6));
     }
 
     @Test
