@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ActivityKind;
@@ -146,6 +147,8 @@ public record Incident(
         return changesByCause.entrySet().stream()
                 .filter(entry -> entry.getKey().timeMs() >= change.safeStartMs() - maxDelayMs
                         && entry.getKey().timeMs() <= change.startMs() + VERDICT_TOLERANCE_MS)
+                .filter(entry -> !(entry.getKey() instanceof Cause.Filter filter)
+                        || mayCauseChange(filter, change, changesByCause.keySet()))
                 .filter(entry -> change.isSustained() || coincidesWith(change, entry.getKey()))
                 .min(Comparator.comparing(
                                 (Map.Entry<Cause, List<Change>> entry) -> entry.getKey() instanceof Cause.Unknown)
@@ -154,6 +157,22 @@ public record Incident(
                         .thenComparingLong(entry -> getDistanceMs(change, entry.getKey())))
                 .map(Map.Entry::getKey)
                 .or(() -> change.isSustained() ? Optional.of(new Cause.Unknown(change.startMs())) : Optional.empty());
+    }
+
+    /** Excludes the filters that operators set against a fault: one after its start, and the last one before its end. */
+    private static boolean mayCauseChange(Cause.Filter filter, Change.Share change, Set<Cause> causes) {
+        if (filter.timeMs() <= change.startMs()) {
+            return true;
+        }
+        long marginMs = change.startMs() - change.safeStartMs();
+        Long endMs = change.endMs();
+        return coincidesWith(change, filter)
+                && (endMs == null
+                        || endMs - filter.timeMs() > marginMs
+                        || causes.stream()
+                                .anyMatch(other -> other instanceof Cause.Filter
+                                        && other.timeMs() > filter.timeMs()
+                                        && other.timeMs() <= endMs + marginMs));
     }
 
     private static boolean coincidesWith(Change.Share change, Cause cause) {

@@ -3,7 +3,16 @@ package org.mailrewind.admin.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Undo;
 import java.util.Locale;
+import org.mailrewind.coordinator.proto.Subject;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.ApiException;
@@ -33,14 +42,41 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
         String domain = request.findParameter("domain")
                 .map(text -> text.strip().toLowerCase(Locale.ROOT))
                 .orElse(null);
+        List<Incident> incidents = new IncidentSurvey(backend).findIncidents(sinceMs, domain);
+        Map<Long, Point> rewindPointsByVersion = incidents.isEmpty() ? Map.of() : readRepairPoints();
         return Json.createObject(
                 "incidents",
-                Json.toArray(
-                        new IncidentSurvey(backend).findIncidents(sinceMs, domain),
-                        incident -> describeIncident(incident, hasScanner)));
+                Json.toArray(incidents, incident -> describeIncident(incident, rewindPointsByVersion, hasScanner)));
     }
 
-    static ObjectNode describeIncident(Incident incident, boolean hasScanner) {
+    /** Returns, for each filter version that an undo has activated, that undo's rewind point. */
+    private Map<Long, Point> readRepairPoints() throws InterruptedException {
+        Map<Long, Point> pointsByUndo = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList().stream()
+                .collect(Collectors.toMap(Undo::getId, Undo::getRewindPoint));
+        Map<Long, Point> pointsByVersion = new HashMap<>();
+        for (Filter filter : backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS)).getFiltersList()) {
+            Optional.ofNullable(pointsByUndo.get(filter.getUndo()))
+                    .ifPresent(point -> pointsByVersion.put(filter.getScript().getVersion(), point));
+        }
+        return pointsByVersion;
+    }
+
+    /** An undo's filter has also given the verdicts since that undo's rewind point. */
+    private static String selectRewindPoint(Cause.Filter first, Cause.Filter last, Map<Long, Point> rewindPointsByVersion) {
+        return rewindPointsByVersion.entrySet().stream()
+                .filter(entry -> entry.getKey() >= first.version() && entry.getKey() <= last.version())
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .filter(point -> point.hasSnapshot()
+                        || (point.hasFilterVersion()
+                                ? point.getFilterVersion() < first.version()
+                                : point.getTimeMs() < first.timeMs()))
+                .findFirst()
+                .map(Names::formatPoint)
+                .orElse("filter:" + first.version());
+    }
+
+    static ObjectNode describeIncident(Incident incident, Map<Long, Point> rewindPointsByVersion, boolean hasScanner) {
         String point = Names.formatTime(incident.getRewindTimeMs());
         String repair = "--filter repaired.sieve";
         ObjectNode json = Json.createObject()
@@ -52,7 +88,7 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
         switch (incident.cause()) {
             case Cause.Filter filter -> {
                 Cause.Filter first = Objects.requireNonNullElse(incident.firstSuspect(), filter);
-                point = "filter:" + first.version();
+                point = selectRewindPoint(first, filter, rewindPointsByVersion);
                 json.put(
                         "cause",
                         first.equals(filter)

@@ -69,8 +69,15 @@ export function describeUndoEffect(undo, undos) {
 export function listEvents({ filters, operations, snapshots, undos }) {
   /** @type {ClusterEvent[]} */
   const events = [];
-  const defaultRepair = { replacesFilter: null, cancelOperations: [], cancelClients: "", revertUndos: [] };
-  const cancellation = { ...defaultRepair, since: "", until: "", rescan: false };
+  const defaultRepair = {
+    replacesFilter: null,
+    since: "",
+    until: "",
+    rescan: false,
+    cancelOperations: [],
+    cancelClients: "",
+    revertUndos: [],
+  };
   for (const filter of filters) {
     if (filter.time !== null) {
       events.push({
@@ -93,7 +100,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       description: describeOperationEffect(operation, undos),
       actor: operation.actor,
       point: operation.rewind_point,
-      repair: { ...cancellation, cancelOperations: [operation.operation_id] },
+      repair: { ...defaultRepair, cancelOperations: [operation.operation_id] },
     });
   }
   for (const snapshot of snapshots.filter(({ complete }) => complete)) {
@@ -115,7 +122,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       description: describeUndoEffect(undo, undos),
       actor: `Opened by ${undo.actor}`,
       point: undo.to,
-      repair: { ...cancellation, revertUndos: [undo.id] },
+      repair: { ...defaultRepair, revertUndos: [undo.id] },
     });
   }
   return events.sort((left, right) => right.timeMs - left.timeMs);

@@ -24,10 +24,15 @@ async function prepareRepair(incident) {
     await selectUndo(NEW_UNDO);
   }
   setRewindPoint(incident.to);
-  updateDraft({ until: incident.until ?? "" });
-  if (incident.command.includes("--rescan")) {
-    updateDraft({ rescan: true, rescanIf: incident.rescan_if ?? "", replacesFilter: false });
-  }
+  const rescan = incident.command.includes("--rescan");
+  updateDraft({
+    since: "",
+    until: incident.until ?? "",
+    rescan,
+    rescore: false,
+    rescanIf: incident.rescan_if ?? "",
+    replacesFilter: !rescan,
+  });
   location.hash = "repair";
 }
 

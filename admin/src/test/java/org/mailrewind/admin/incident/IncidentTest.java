@@ -169,6 +169,18 @@ final class IncidentTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"25,10,true", "25,10,false", "299,286,true"})
+    void filterAgainstAFaultIsNotItsCause(int startMinutes, int filterMinutes, boolean endsFault) {
+        Cause.Filter stopgap = new Cause.Filter(2, subtractMinutes(filterMinutes), false);
+        Fault fault =
+                new Fault(subtractMinutes(startMinutes), endsFault ? stopgap.timeMs() : Long.MAX_VALUE, 0.7, 0.02, 0);
+
+        assertThat(new SimulatedTraffic(1, 500, fault).findIncidents(List.of(stopgap)))
+                .isNotEmpty()
+                .allMatch(incident -> incident.getRewindTimeMs() <= fault.startMs());
+    }
+
     @Test
     void repairBeginsAtTheFirstOfSeveralFaultyVersions() {
         Fault fault = new Fault(subtractMinutes(302), Long.MAX_VALUE, 0.7, 0.02, 0);
