@@ -6,6 +6,11 @@
 
 **Fix.** `alias list` uses [`GET /aliases`](tools-8-aliases-outlive-their-mailbox.md). A page of the report asks one shard in eight at once, at most 32, and a listing that takes over a second prints its rows as they arrive.
 
-**What remains.** Neither was timed at full size. The report still replays each mailbox from its history, so it takes far longer than the undo's replay, and it shows no percentage.
+A shard's page now also ends after 400 ms, and each response has the share of the mailbox ids that the listing has passed, which the command shows.
 
-**Tests.** `UndoRulesIT` and `UndoRetentionIT` check the results.
+**runbook2-6.** Without `--id`, each page selected the default undo anew, so another operator's commit ended the listing early with status 0. The page token now names the undo
+and its revision; a revised repair gets 409.
+
+**What remains.** Neither was timed at full size. The report still replays each mailbox from its history, so it takes far longer than the undo's replay.
+
+**Tests.** `UndoRulesIT` and `UndoRetentionIT` check the results. `UnchangedVerdictsTest`, `CommandLineTest.listingOfUnchangedEmailsShowsItsProgress`, and `history/runbook2_unchanged_listing_switches_undo`.

@@ -11,14 +11,10 @@
 
 **Cost.** With an earlier repair, each replayed discard reads the header, and the body if the script tests it.
 
-**What remains** of rules-2. If the user deleted an email before the undo, a restore returns it even though the repair discards it or
-cancels its upload. Omitting the upload would lose mail when it is the only restorable edition, because the original's removal is cancelled too.
-A cutover records nothing about a discarded email without a live message.
+The rest of rules-2, and rules-6, are in [their own entry](rules-2-6-restore-after-undo-and-large-restores.md).
 
 rules-5 is open. A live write finds no equal email without a Message-ID, and follows 16 sources, while replay has neither limit.
 In those cases the live mailbox returns a message that replay leaves in Trash, and `undo verify` lists the mailbox.
-
-rules-6 is open. `EmailWindow` never splits one email's removals, so 524,288 of them exceed a heap of 512 MiB. Order holds only within a window.
 
 **Tests.** `RestoreSelectionTest`: `cancelledRenameEndsAtItsCutover`, `cancelledMoveIsNotFollowed`;
 `AffectedFamiliesTest.laterUndoKeepsTheImportThatRulesVersion4Kept`; `DamagedDiscardTest.emailThatAnUndoRestoredIsVerifiedToo`; `history/rules_*.py`.

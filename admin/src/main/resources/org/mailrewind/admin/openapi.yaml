@@ -704,14 +704,14 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/unchanged:
     get:
-      summary: The emails whose changed verdict causes no change, and those that were not rescanned, one page at a time. Any page may be empty.
+      summary: The emails whose changed verdict causes no change, and those that were not rescanned, one page at a time. Any page may be empty. Later pages stay with the first one's undo, and get 409 if its repair is revised.
       parameters: [{$ref: "#/components/parameters/UndoId"}, {name: reason, in: query, schema: {$ref: "#/components/schemas/NoChangeReason"}}, {$ref: "#/components/parameters/Page"}]
       responses:
         "200":
           description: OK
           content:
             application/json:
-              schema: {properties: {unchanged: {$ref: "#/components/schemas/UnchangedEmails"}, next_page: {type: [string, "null"]}}}
+              schema: {properties: {unchanged: {$ref: "#/components/schemas/UnchangedEmails"}, next_page: {type: [string, "null"]}, progress: {type: number, description: From 0 to 1}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/undo/inspect:
     get:

@@ -5,15 +5,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.mailrewind.client.proto.Point;
-import org.mailrewind.coordinator.proto.Filter;
-import org.mailrewind.coordinator.proto.Undo;
-import java.util.Locale;
-import org.mailrewind.coordinator.proto.Subject;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.admin.http.ApiException;
 import org.mailrewind.admin.http.Json;
@@ -22,6 +18,10 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.admin.incident.Cause;
 import org.mailrewind.admin.incident.Change;
 import org.mailrewind.admin.incident.Incident;
+import org.mailrewind.client.proto.Point;
+import org.mailrewind.coordinator.proto.Filter;
+import org.mailrewind.coordinator.proto.Subject;
+import org.mailrewind.coordinator.proto.Undo;
 import org.mailrewind.coordinator.state.Names;
 
 /** Lists suspected faults of the filter and the scanner, each with the undo that repairs it. */
@@ -51,10 +51,12 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
 
     /** Returns, for each filter version that an undo has activated, that undo's rewind point. */
     private Map<Long, Point> readRepairPoints() throws InterruptedException {
-        Map<Long, Point> pointsByUndo = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList().stream()
-                .collect(Collectors.toMap(Undo::getId, Undo::getRewindPoint));
+        Map<Long, Point> pointsByUndo =
+                backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS)).getUndosList().stream()
+                        .collect(Collectors.toMap(Undo::getId, Undo::getRewindPoint));
         Map<Long, Point> pointsByVersion = new HashMap<>();
-        for (Filter filter : backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS)).getFiltersList()) {
+        for (Filter filter :
+                backend.query(Backend.createQuery(Subject.SUBJECT_FILTERS)).getFiltersList()) {
             Optional.ofNullable(pointsByUndo.get(filter.getUndo()))
                     .ifPresent(point -> pointsByVersion.put(filter.getScript().getVersion(), point));
         }
@@ -62,7 +64,8 @@ public record IncidentRoutes(Backend backend, boolean hasScanner) {
     }
 
     /** An undo's filter has also given the verdicts since that undo's rewind point. */
-    private static String selectRewindPoint(Cause.Filter first, Cause.Filter last, Map<Long, Point> rewindPointsByVersion) {
+    private static String selectRewindPoint(
+            Cause.Filter first, Cause.Filter last, Map<Long, Point> rewindPointsByVersion) {
         return rewindPointsByVersion.entrySet().stream()
                 .filter(entry -> entry.getKey() >= first.version() && entry.getKey() <= last.version())
                 .sorted(Map.Entry.comparingByKey())

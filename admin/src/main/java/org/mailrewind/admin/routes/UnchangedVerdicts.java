@@ -10,7 +10,10 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +26,7 @@ import org.mailrewind.client.proto.InspectUndo;
 import org.mailrewind.client.proto.UnchangedDelivery;
 import org.mailrewind.client.proto.UnchangedTotal;
 import org.mailrewind.coordinator.proto.Undo;
+import org.mailrewind.coordinator.state.Names;
 import org.mailrewind.coordinator.state.UndoDirectives;
 import org.mailrewind.model.NoChangeReason;
 
@@ -31,8 +35,55 @@ final class UnchangedVerdicts {
     private static final List<String> REASONS =
             Arrays.stream(NoChangeReason.values()).map(NoChangeReason::getName).toList();
 
-    /** A page token lists the position of each unfinished shard. */
     private static final String PAGE_SEPARATOR = "~";
+    private static final Pattern CURSOR_FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})~(.+)");
+
+    /** A listing's page token. It binds a listing to one repair, and has the position of each unfinished shard. */
+    record Cursor(long undoId, long repairRevision, List<PageToken> pages) {
+        static Optional<Cursor> readFrom(Request request) {
+            return request.findParameter("page").map(Cursor::parse);
+        }
+
+        static Cursor parse(String text) {
+            Matcher matcher = CURSOR_FORMAT.matcher(text);
+            if (!matcher.matches()) {
+                throw ApiException.invalid("the query parameter 'page' must be the next_page of an earlier response");
+            }
+            return new Cursor(
+                    Long.parseLong(matcher.group(1)),
+                    Long.parseLong(matcher.group(2)),
+                    Stream.of(matcher.group(3).split(PAGE_SEPARATOR, -1))
+                            .map(PageToken::parse)
+                            .toList());
+        }
+
+        String format() {
+            return pages.stream()
+                    .map(PageToken::format)
+                    .collect(Collectors.joining(PAGE_SEPARATOR, undoId + "-" + repairRevision + PAGE_SEPARATOR, ""));
+        }
+
+        void checkSameRepair(Undo undo) {
+            if (undo.getId() != undoId || undo.getRepairRevision() != repairRevision) {
+                throw new ApiException(
+                        ApiException.Code.CONFLICT,
+                        "the listing began with revision " + repairRevision + " of undo " + Names.formatUndo(undoId)
+                                + ", but the request selects revision " + undo.getRepairRevision() + " of undo "
+                                + Names.formatUndo(undo.getId()) + "; start it again");
+            }
+        }
+
+        /** Returns the share of the mailbox ids that the listing has passed. A shard's own token begins with such an id. */
+        double computeProgress(int shardCount) {
+            double remainingShardCount = 0;
+            for (PageToken page : pages) {
+                remainingShardCount += page.shardPage().size() < Long.BYTES
+                        ? 1
+                        : 1 - ((page.shardPage().asReadOnlyByteBuffer().getLong() * shardCount) >>> 11) * 0x1p-53;
+            }
+            return Math.clamp(1 - remainingShardCount / shardCount, 0, 1);
+        }
+    }
 
     /** A node usually leads this many shards, and its replays share one memory limit. */
     private static final int SHARDS_PER_CALL = 8;
@@ -49,8 +100,9 @@ final class UnchangedVerdicts {
         }
         ObjectNode result = Json.createObject().putNull("next_page");
         ArrayNode emails = result.putArray("unchanged");
-        Deque<PageToken> pages = request.findParameter("page")
-                .map(text -> Stream.of(text.split(PAGE_SEPARATOR, -1)).map(PageToken::parse))
+        Optional<Cursor> cursor = Cursor.readFrom(request);
+        cursor.ifPresent(previous -> previous.checkSameRepair(undo));
+        Deque<PageToken> pages = cursor.map(previous -> previous.pages().stream())
                 .orElseGet(() -> IntStream.range(0, backend.getShardCount())
                         .mapToObj(shard -> new PageToken(shard, ByteString.EMPTY)))
                 .filter(page -> page.shard() < backend.getShardCount()
@@ -77,10 +129,9 @@ final class UnchangedVerdicts {
             }
         });
         nextPages.addAll(pages);
-        return result.put(
-                "next_page",
-                Json.toNullIfEmpty(
-                        nextPages.stream().map(PageToken::format).collect(Collectors.joining(PAGE_SEPARATOR))));
+        Cursor next = new Cursor(undo.getId(), undo.getRepairRevision(), nextPages);
+        return result.put("next_page", nextPages.isEmpty() ? null : next.format())
+                .put("progress", next.computeProgress(backend.getShardCount()));
     }
 
     static ObjectNode describeTotal(UnchangedTotal total) {

@@ -76,8 +76,7 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         router.addQuery("/undos", this::listUndos);
         router.addQuery("/undo", request -> describeUndo(request, getUndoId(request), Backend.getWaitMs(request)));
         router.addQuery("/undo/report", this::getReport);
-        router.addQuery(
-                "/undo/unchanged", request -> UnchangedVerdicts.listPage(backend, request, getReplayedUndo(request)));
+        router.addQuery("/undo/unchanged", this::listUnchangedEmails);
         router.addQuery("/undo/inspect", this::inspectMailbox);
         router.addAction("POST", "/undo/rewind", this::rewind);
         router.addAction("POST", "/undo/run", this::run);
@@ -446,8 +445,18 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
                 .set("open_undos", Json.toArray(state.getOpenUndoIdsList(), Names::formatUndo));
     }
 
-    private Undo getReplayedUndo(Request request) throws InterruptedException {
-        Undo undo = getUndo(request);
+    /** The default undo can change between two pages. */
+    private JsonNode listUnchangedEmails(Request request) throws InterruptedException {
+        long id = getUndoId(request) != 0
+                ? getUndoId(request)
+                : UnchangedVerdicts.Cursor.readFrom(request)
+                        .map(UnchangedVerdicts.Cursor::undoId)
+                        .orElse(0L);
+        return UnchangedVerdicts.listPage(backend, request, getReplayedUndo(id));
+    }
+
+    private Undo getReplayedUndo(long id) throws InterruptedException {
+        Undo undo = getUndo(id);
         if (undo.getState() == UndoState.UNDO_STATE_REWOUND) {
             throw new ApiException(
                     ApiException.Code.CONFLICT,
@@ -457,14 +466,14 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
     }
 
     private JsonNode getReport(Request request) throws InterruptedException {
-        Undo undo = getReplayedUndo(request);
+        Undo undo = getReplayedUndo(getUndoId(request));
         return request.findParameter("mailbox").isPresent()
                 ? markIfSkipped(UndoJson.describeMailbox(fetchMailboxView(request, undo, false)), request, undo)
                 : UndoJson.describeReport(undo);
     }
 
     private JsonNode inspectMailbox(Request request) throws InterruptedException {
-        Undo undo = getUndo(request);
+        Undo undo = getUndo(getUndoId(request));
         UndoMailboxView view = fetchMailboxView(request, undo, true);
         ObjectNode json = markIfSkipped(UndoJson.describeMailbox(view), request, undo)
                 .put("mailbox", MailboxRoutes.resolveAddress(backend, request.getParameter("mailbox")));
@@ -504,8 +513,8 @@ public record UndoRoutes(Backend backend, boolean hasScanner, boolean hasRelay) 
         }
     }
 
-    private Undo getUndo(Request request) throws InterruptedException {
-        long id = getUndoId(request);
+    /** An {@code id} of zero selects the open undo, or else the latest that was not aborted. */
+    private Undo getUndo(long id) throws InterruptedException {
         if (id == 0) {
             CoordinatorState state = backend.query(Backend.createQuery(Subject.SUBJECT_UNDOS));
             UndoConflicts.checkUnambiguous(state.getOpenUndoIdsList());

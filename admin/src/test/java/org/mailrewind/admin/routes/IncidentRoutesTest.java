@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
-import org.mailrewind.client.proto.Point;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.admin.incident.Cause;
 import org.mailrewind.admin.incident.Change;
 import org.mailrewind.admin.incident.Incident;
+import org.mailrewind.client.proto.Point;
 import org.mailrewind.model.ActivityKind;
 
 final class IncidentRoutesTest {

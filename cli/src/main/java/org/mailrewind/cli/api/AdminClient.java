@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.DoubleConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -150,12 +151,22 @@ public final class AdminClient {
     /** Follows {@code next_page}, and passes on each array {@code field} while the next page is being read. */
     public void readPages(Resource resource, String field, PageConsumer consumer)
             throws IOException, InterruptedException {
+        readPages(resource, field, consumer, _ -> {});
+    }
+
+    /** Also passes on the field {@code progress} after each page but the last, if the listing has it. */
+    public void readPages(Resource resource, String field, PageConsumer consumer, DoubleConsumer progress)
+            throws IOException, InterruptedException {
         byte[] page = download(resource);
         for (String token = Json.findText(page, "next_page"); token != null; token = Json.findText(page, "next_page")) {
             Resource nextResource = resource.with("page", token);
             FutureTask<byte[]> nextPage = new FutureTask<>(() -> download(nextResource));
             Thread.startVirtualThread(nextPage);
-            consumer.accept(Json.parseObject(page).withArrayProperty(field));
+            ObjectNode parsed = Json.parseObject(page);
+            consumer.accept(parsed.withArrayProperty(field));
+            if (parsed.has("progress")) {
+                progress.accept(parsed.path("progress").asDouble());
+            }
             page = awaitResult(nextPage);
         }
         consumer.accept(Json.parseObject(page).withArrayProperty(field));

@@ -15,6 +15,7 @@ import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
 import org.mailrewind.cli.api.Resource;
 import org.mailrewind.cli.local.ClusterDirectory;
+import org.mailrewind.cli.output.ProgressBar;
 import org.mailrewind.cli.output.Table;
 import org.mailrewind.cli.output.Text;
 import org.mailrewind.server.config.ClientConfiguration;
@@ -79,14 +80,22 @@ abstract class BaseCommand {
         if (getRoot().json) {
             printJsonPages(resource, field, output);
         } else {
-            try (Table table = new Table(columns)) {
+            try (Table table = new Table(columns);
+                    ProgressBar progress = new ProgressBar(getErrorOutput())) {
                 long startNanos = System.nanoTime();
-                getClient().readPages(resource, field, rows -> {
-                    table.addRows(rows);
-                    if (System.nanoTime() - startNanos > MAX_ALIGNMENT_DELAY.toNanos()) {
-                        table.flushRows(output);
-                    }
-                });
+                getClient()
+                        .readPages(
+                                resource,
+                                field,
+                                rows -> {
+                                    table.addRows(rows);
+                                    if (System.nanoTime() - startNanos > MAX_ALIGNMENT_DELAY.toNanos()) {
+                                        progress.eraseLine();
+                                        table.flushRows(output);
+                                    }
+                                },
+                                fraction -> progress.update("listing", fraction, ""));
+                progress.eraseLine();
                 table.printRows(output);
             }
         }
@@ -97,14 +106,20 @@ abstract class BaseCommand {
             throws IOException, InterruptedException {
         Path file = Files.createTempFile("mailrewind-", ".json");
         file.toFile().deleteOnExit();
-        try (JsonGenerator json = Json.createGenerator(Files.newBufferedWriter(file))) {
+        try (JsonGenerator json = Json.createGenerator(Files.newBufferedWriter(file));
+                ProgressBar progress = new ProgressBar(getErrorOutput())) {
             json.writeStartObject();
             json.writeArrayFieldStart(field);
-            getClient().readPages(resource, field, items -> {
-                for (JsonNode item : items) {
-                    json.writeTree(item);
-                }
-            });
+            getClient()
+                    .readPages(
+                            resource,
+                            field,
+                            items -> {
+                                for (JsonNode item : items) {
+                                    json.writeTree(item);
+                                }
+                            },
+                            fraction -> progress.update("listing", fraction, ""));
             json.writeEndArray();
             json.writeEndObject();
         }

@@ -62,8 +62,14 @@ public final class ProgressBar implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        eraseLine();
+    }
+
+    /** Makes room for other output on a terminal, until the next update. */
+    public synchronized void eraseLine() {
         if (terminal) {
+            lastLabel = "";
             errorOutput.print(ERASE_LINE);
             errorOutput.flush();
         }

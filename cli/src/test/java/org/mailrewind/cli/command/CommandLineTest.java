@@ -89,6 +89,16 @@ class CommandLineTest {
         assertThat(requests).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"undo report --unchanged", "undo report --unchanged --json"})
+    void listingOfUnchangedEmailsShowsItsProgress(String command) {
+        addReply(200, "{'next_page': 'a', 'unchanged': [], 'progress': 0.25}");
+        addReply(200, "{'next_page': null, 'unchanged': [{'subject': 'phishing'}], 'progress': 1}");
+        assertThat(execute(command.split(" "))).isZero();
+        assertThat(errorOutput.toString()).contains("25%");
+        assertThat(output.toString()).contains("phishing").doesNotContain("25%");
+    }
+
     @Test
     void routeThatANodeLacksIsRetried() throws IOException {
         addReply(404, "{'error': 'there is no GET /api/v1/aliases; see /api/v1/openapi.yaml'}");

@@ -1,6 +1,7 @@
 package org.mailrewind.shard.machine;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.mailrewind.client.proto.ControlResponse;
@@ -11,6 +12,7 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.Message;
+import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.Restore;
 import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.Verb;
@@ -89,6 +91,7 @@ public final class RestoreCommands {
         Map<EmailId, List<StoredMessage>> families = finder.findEmailFamilies(storedIds);
         Restore.Builder restore = Restore.newBuilder().setDestination(destination);
         long sizeBytes = 0;
+        Map<Long, Long> operationIdsByPosition = new HashMap<>();
         for (RestoredMessage message : selected.getMessagesList()) {
             EmailId id = new EmailId(message.getEmailId());
             List<StoredMessage> family = families.get(id);
@@ -96,7 +99,10 @@ public final class RestoreCommands {
                     && !isPresent(
                             listEqualMessages(mailbox, finder, id, family),
                             destination,
-                            command.getSecondFolderEmailIdsList().contains(id.value()))) {
+                            command.getSecondFolderEmailIdsList().contains(id.value())
+                                    && family.stream()
+                                            .allMatch(member -> isSelectedWith(
+                                                    command, member, mailbox, operationIdsByPosition)))) {
                 sizeBytes += mailbox.getEmails().get(id).sizeBytes();
                 restore.addMessages(message.toBuilder().setEqualMessageId(findGuardedId(family)));
             }
@@ -110,6 +116,21 @@ public final class RestoreCommands {
             createFolder(log, destination);
         }
         return restore.getMessagesCount();
+    }
+
+    /** Returns whether the selection of {@code command} has seen {@code message}, or its own restore has added it since. */
+    private static boolean isSelectedWith(
+            RestoreMessages command,
+            StoredMessage message,
+            MailboxWriter mailbox,
+            Map<Long, Long> operationIdsByPosition) {
+        long position = message.id().getPosition();
+        return position <= command.getSelectedVersion()
+                || command.getOperationId()
+                        == operationIdsByPosition.computeIfAbsent(position, _ -> {
+                            HistoryRecord record = mailbox.getHistory().find(position);
+                            return record == null ? 0 : record.getOperationId();
+                        });
     }
 
     /** Mail programs hide the mail that a later restore puts into an unsubscribed ancestor. */

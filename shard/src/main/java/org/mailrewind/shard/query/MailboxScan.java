@@ -34,6 +34,11 @@ public final class MailboxScan {
         remainingRows -= rowCount;
     }
 
+    /** Ends the page after the present mailbox. */
+    public void endPage() {
+        remainingRows = 0;
+    }
+
     public boolean isExhausted() {
         return remainingRows <= 0;
     }

@@ -1,7 +1,6 @@
 package org.mailrewind.shard.request;
 
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +26,8 @@ import org.mailrewind.store.ShardView;
 
 /** Serves the control API on a shard's leader. It never blocks its caller: scans run on the scan pool. */
 public final class ControlService {
+    private static final ByteString NEXT_RESTORE_PAGE = ByteString.copyFromUtf8("next");
+
     private static final int MAX_COMMAND_ACCOUNT_COUNT = 250;
 
     /** The admin API and the coordinator have stopped waiting for a scan by then. */
@@ -145,19 +146,11 @@ public final class ControlService {
     /** Each page selects what is still missing, so the last is an empty one. */
     private CompletableFuture<ControlResponse> restore(ControlRequest request) {
         RestoreRequest restore = request.getRestore();
-        // The token of a leader of release 0.4.0 has no id.
-        long firstEmailId = request.getPage().size() == Long.BYTES
-                ? request.getPage().asReadOnlyByteBuffer().getLong()
-                : 0;
         return logOperationBoundary(request.getPage(), Command.newBuilder().setStartRestore(restore))
-                .thenCompose(_ -> scan(view -> createRestoreQuery(view, restore).selectPage(firstEmailId)))
-                .thenCompose(page -> logInSequence(page.commands())
+                .thenCompose(_ -> scan(view -> createRestoreQuery(view, restore).selectPage()))
+                .thenCompose(commands -> logInSequence(commands)
                         .thenCompose(_ -> finishPage(
-                                restore.getOperationId(),
-                                page.commands().isEmpty()
-                                        ? ByteString.EMPTY
-                                        : ByteString.copyFrom(
-                                                ByteBuffer.allocate(Long.BYTES).putLong(0, page.firstEmailId())))));
+                                restore.getOperationId(), commands.isEmpty() ? ByteString.EMPTY : NEXT_RESTORE_PAGE)));
     }
 
     private static RestoreQuery createRestoreQuery(ShardView view, RestoreRequest request) {

@@ -68,7 +68,8 @@ final class EmailWindow {
                 || (!messageIdHashes.isEmpty() && messageIdHashes.contains(findMessageIdHash(emailId)));
     }
 
-    private long findMessageIdHash(long emailId) {
+    /** Returns zero for an email without a Message-ID, and for a reclaimed one. */
+    long findMessageIdHash(long emailId) {
         StoredEmail email = mailbox.getEmails().find(new EmailId(emailId));
         return email == null ? 0 : email.messageIdHash();
     }

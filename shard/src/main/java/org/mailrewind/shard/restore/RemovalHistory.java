@@ -7,12 +7,17 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedCollection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Removal;
-import org.mailrewind.model.Address;
+import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.HistoryRecords;
 import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.MessageId;
@@ -25,14 +30,7 @@ import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.Verb;
-import org.mailrewind.replay.RecordOutline;
-import org.mailrewind.replay.plan.ActiveRepairs;
-import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
-import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.restore.FolderTimeline.FolderName;
-import org.mailrewind.shard.undo.state.ShardPlan;
-import org.mailrewind.shard.undo.state.StageRanges;
-import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.store.HistoryCursor;
 import org.mailrewind.store.StoredMailbox;
 
@@ -60,11 +58,20 @@ final class RemovalHistory {
     /** One message of a Restore that is in force. */
     record Restoration(EmailId emailId, long position, long operationId, FolderName folder) {}
 
-    /** The folder of a message without the cancelled Move that the Cutover at {@code endPosition} takes back. */
+    /** The folder of a message without the cancelled transfer that the Cutover at {@code endPosition} takes back. */
     private record MoveSource(FolderName folder, long endPosition) {}
 
+    /** Of the removals that agree in this, a selection needs only the last. */
+    private record RemovalKey(
+            long emailId,
+            FolderName folder,
+            boolean isOfDeletedFolder,
+            boolean isPurge,
+            boolean isInRange,
+            boolean isLate) {}
+
     /** Oldest first. */
-    final List<RemovedMessage> messages = new ArrayList<>();
+    final SequencedCollection<RemovedMessage> messages;
 
     final List<Restoration> restorations = new ArrayList<>();
     final FolderTimeline folders;
@@ -72,52 +79,64 @@ final class RemovalHistory {
     private final StoredMailbox mailbox;
     private final EmailWindow window;
     private final MemoryMeter memory;
-    private final long sinceMs;
-    private final List<BoundedRepair> appliedRepairs = new ArrayList<>(0);
-    private final ActiveRepairs repairs;
-    private final RecordOutline outline = new RecordOutline();
+    private final RestoreRequest request;
+    private final long endPosition;
+    private final AppliedRepairs repairs;
+    private final LinkedHashMap<RemovalKey, RemovedMessage> messagesByKey = new LinkedHashMap<>();
     private final LongSet cancelledImportIds = new LongOpenHashSet(0);
     private final Long2LongMap arrivalsByMessage = new Long2LongOpenHashMap(0);
 
     private final Long2ObjectMap<MoveSource> sourcesByMessage = new Long2ObjectOpenHashMap<>(0);
 
+    /** By email, the Cutover that cancels its Append, which had no source. */
+    private final Long2LongMap uploadCutoversByEmail = new Long2LongOpenHashMap(0);
+
+    /** The emails that a verb in force has named other than to remove them. An undo keeps such an email in Junk. */
+    private final LongSet usedEmailIds = new LongOpenHashSet(0);
+
+    /** The messages of an email that a client has moved before a Cutover. */
+    private final LongSet movedMessageIds = new LongOpenHashSet(0);
+
+    private @Nullable LongSet cancelledRemovalHashes;
+
     /** The last Cutover in force that restored each message. */
     private final Long2LongMap cutoverPositionsByMessage = new Long2LongOpenHashMap(0);
 
-    /** @param sinceMs earlier removals are omitted */
-    RemovalHistory(StoredMailbox mailbox, Address address, EmailWindow window, long sinceMs, MemoryMeter memory) {
+    /** @param endPosition see {@link RestoreSelection} */
+    RemovalHistory(
+            StoredMailbox mailbox,
+            AppliedRepairs repairs,
+            EmailWindow window,
+            RestoreRequest request,
+            long endPosition,
+            MemoryMeter memory) {
         this.mailbox = mailbox;
+        this.repairs = repairs;
         this.window = window;
-        this.sinceMs = sinceMs;
+        this.request = request;
+        this.endPosition = endPosition;
         this.memory = memory;
         folders = new FolderTimeline(memory);
-        long horizonPosition = mailbox.getHorizon().position();
-        // The horizon crosses an undo only whole, so the Cutover and the repair outlast each verb that they cancel.
-        mailbox.getHistory().visitLayoutEntries(horizonPosition, entry -> addRepair(entry, address), _ -> {});
-        repairs = new ActiveRepairs(appliedRepairs);
-        try (HistoryCursor history = mailbox.getHistory().openOutlines(horizonPosition)) {
-            history.forEachRemaining(this::visitRecord);
+        for (long position : repairs.listCutoversInForce()) {
+            try (HistoryCursor history = mailbox.getHistory().openOutlines(position - 1)) {
+                mailbox.getHistory().visitChanges(history.next(), change -> visitChange(change, position));
+            }
         }
-        messages.removeIf(message -> cutoverPositionsByMessage.get(message.messageId())
-                > message.removal().getPosition());
+        visitHistory(this::visitRecord);
+        messages = messagesByKey.sequencedValues();
     }
 
-    private void addRepair(HistoryRecord entry, Address address) {
-        if (entry.getVerb().hasCutover()) {
-            ResolvedRepair repair = UndoRows.getAppliedRepair(
-                    mailbox.getShard(), entry.getVerb().getCutover().getUndo());
-            appliedRepairs.add(new BoundedRepair(
-                    ShardPlan.toRepair(StageRanges.restrictToMailbox(repair, address)), entry.getPosition()));
+    private void visitHistory(Consumer<HistoryRecord> visitor) {
+        try (HistoryCursor history =
+                mailbox.getHistory().openOutlines(mailbox.getHorizon().position())) {
+            history.forEachRemaining(visitor);
         }
     }
 
     private void visitRecord(HistoryRecord record) {
         Verb verb = record.getVerb();
-        long cutoverPosition = findCancellingCutover(record);
+        long cutoverPosition = repairs.findCancellingCutover(record);
         if (verb.hasCutover()) {
-            if (!repairs.isReverted(verb.getCutover().getUndo())) {
-                mailbox.getHistory().visitChanges(record, change -> visitChange(change, record.getPosition()));
-            }
             mailbox.getHistory().visitLayoutEvents(record, folders::followCutoverEvent);
             folders.removeAliases(record.getPosition());
         } else if (cutoverPosition != 0) {
@@ -125,14 +144,20 @@ final class RemovalHistory {
                 memory.accept(ID_ENTRY_SIZE_BYTES);
                 cancelledImportIds.add(record.getPosition());
             }
-            if (verb.hasMove()) {
-                visitCancelledMove(record, cutoverPosition);
+            if (verb.hasAppend() && verb.getMessagesCount() == 0 && window.isRelevant(record.getPosition())) {
+                putEntry(uploadCutoversByEmail, record.getPosition(), cutoverPosition);
+            }
+            if (verb.hasMove() || verb.hasCopy() || verb.hasAppend()) {
+                visitCancelledTransfer(record, cutoverPosition);
             }
             mailbox.getHistory()
                     .visitLayoutEvents(record, event -> folders.followCancelledEvent(event, cutoverPosition));
         } else {
-            if (Verbs.isRemoval(verb) && record.getTimeMs() >= sinceMs) {
+            if (Verbs.isRemoval(verb) && record.getTimeMs() >= request.getSinceMs()) {
                 visitRemoval(record);
+            }
+            if (repairs.hasLaterCutover(record.getPosition())) {
+                visitUse(verb);
             }
             mailbox.getHistory().visitLayoutEvents(record, folders::followEvent);
             for (int index = 0; verb.hasMove() && index < verb.getMessagesCount(); index++) {
@@ -151,30 +176,78 @@ final class RemovalHistory {
         }
     }
 
-    private void visitCancelledMove(HistoryRecord record, long cutoverPosition) {
-        for (NamedMessage named : record.getVerb().getMessagesList()) {
-            if (window.isRelevant(named.getEmailId())) {
+    /** A cancelled copy or upload stands for its source, whose own removal may be cancelled too. */
+    private void visitCancelledTransfer(HistoryRecord record, long cutoverPosition) {
+        Verb verb = record.getVerb();
+        for (int index = 0; index < verb.getMessagesCount(); index++) {
+            NamedMessage named = verb.getMessages(index);
+            if (window.isRelevant(verb.hasAppend() ? record.getPosition() : named.getEmailId())) {
+                long resultId = verb.hasMove()
+                        ? named.getMessageId()
+                        : verb.hasCopy()
+                                ? Verbs.getCopyId(verb.getCopy(), record.getPosition(), index)
+                                        .value()
+                                : MessageId.of(record.getPosition(), 0).value();
                 FolderName folder = findFolder(named.getMessageId(), named.getObservedFolder(), record.getPosition());
-                if (sourcesByMessage.put(named.getMessageId(), new MoveSource(folder, cutoverPosition)) == null) {
+                if (sourcesByMessage.put(resultId, new MoveSource(folder, cutoverPosition)) == null) {
                     memory.accept(ID_ENTRY_SIZE_BYTES);
                 }
             }
         }
     }
 
+    private void visitUse(Verb verb) {
+        if (Verbs.isRemoval(verb) || Verbs.addsAny(verb.getSetFlags(), Flags.DELETED)) {
+            return;
+        }
+        for (NamedMessage named : verb.getMessagesList()) {
+            if (window.isRelevant(named.getEmailId())) {
+                memory.accept(usedEmailIds.add(named.getEmailId()) ? ID_ENTRY_SIZE_BYTES : 0);
+                memory.accept(verb.hasMove() && movedMessageIds.add(named.getMessageId()) ? ID_ENTRY_SIZE_BYTES : 0);
+            }
+        }
+    }
+
+    /**
+     * Returns the folder from which the repaired timeline has lost the message. It is null if that timeline never has the email,
+     * which the user has only deleted.
+     */
+    private @Nullable FolderName findRepairedFolder(MessageImages images, long position) {
+        long emailId = images.getEmailId();
+        FolderName folder = findFolder(images.getMessageId(), images.getBefore().getFolder(), position);
+        boolean isCancelledUpload = position < uploadCutoversByEmail.get(emailId);
+        if (!isCancelledUpload && !repairs.isDiscardedAfter(emailId, position)) {
+            return folder;
+        }
+        if (!usedEmailIds.contains(emailId) && !(isCancelledUpload && mayReplaceOriginal(emailId))) {
+            return null;
+        }
+        boolean isPlacedByUser = movedMessageIds.contains(images.getMessageId())
+                || (new MessageId(images.getMessageId()).getPosition() != emailId
+                        && !sourcesByMessage.containsKey(images.getMessageId()));
+        return isPlacedByUser ? folder : folders.getFolder(FolderNames.JUNK);
+    }
+
+    /** The user's deletion of an upload can have reached an original, which has no removal in force and so would not return. */
+    private boolean mayReplaceOriginal(long emailId) {
+        if (cancelledRemovalHashes == null) {
+            LongSet hashes = new LongOpenHashSet();
+            visitHistory(record -> {
+                if (Verbs.isRemoval(record.getVerb()) && repairs.findCancellingCutover(record) != 0) {
+                    for (MessageImages images : record.getImagesList()) {
+                        memory.accept(hashes.add(window.findMessageIdHash(images.getEmailId())) ? 2 * Long.BYTES : 0);
+                    }
+                }
+            });
+            cancelledRemovalHashes = hashes;
+        }
+        return cancelledRemovalHashes.contains(window.findMessageIdHash(emailId));
+    }
+
     /** Returns the folder, without cancelled verbs, of a message that is live in {@code liveName} at {@code position}. */
     private FolderName findFolder(long messageId, String liveName, long position) {
         MoveSource source = sourcesByMessage.get(messageId);
         return source != null && position < source.endPosition() ? source.folder() : folders.getFolder(liveName);
-    }
-
-    /** Returns the position of the first Cutover in force that cancels {@code record}, or zero. */
-    private long findCancellingCutover(HistoryRecord record) {
-        if (appliedRepairs.isEmpty() || !Verbs.isCancellable(record.getVerb())) {
-            return 0;
-        }
-        byte[] bytes = record.toByteArray();
-        return repairs.findCancellingCutover(outline.read(bytes, 0, bytes.length));
     }
 
     private void visitChange(ChangeRecord change, long position) {
@@ -217,22 +290,41 @@ final class RemovalHistory {
                     && !images.getUnchanged()
                     && !Flags.hasKeyword(flags, Flags.UNDO_NOTICE_KEYWORD)
                     && !cancelledImportIds.contains(images.getEmailId())
+                    && cutoverPositionsByMessage.get(images.getMessageId()) <= record.getPosition()
                     && window.isRelevant(images.getEmailId())) {
-                memory.accept(ENTRY_SIZE_BYTES + Flags.estimateKeywordBytes(flags));
-                messages.add(new RemovedMessage(
-                        images.getMessageId(),
-                        new EmailId(images.getEmailId()),
-                        findFolder(images.getMessageId(), images.getBefore().getFolder(), record.getPosition()),
-                        flags,
-                        removal,
-                        arrivalsByMessage.getOrDefault(images.getMessageId(), images.getMessageId()),
-                        verb.hasDeleteFolder()
-                                && !Flags.hasAny(images.getBefore().getFlags(), Flags.DELETED)));
+                addMessage(images, flags, removal, verb.hasDeleteFolder());
             }
         }
         if (verb.hasDeleteFolder() && !verb.getDeleteFolder().getPartial()) {
             memory.accept(ENTRY_SIZE_BYTES);
             folders.addDeletion(verb.getDeleteFolder().getName(), removal);
         }
+    }
+
+    private void addMessage(MessageImages images, FlagSet flags, Removal removal, boolean isFolderDeletion) {
+        FolderName folder = findRepairedFolder(images, removal.getPosition());
+        if (folder == null) {
+            return;
+        }
+        RemovedMessage message = new RemovedMessage(
+                images.getMessageId(),
+                new EmailId(images.getEmailId()),
+                folder,
+                flags,
+                removal,
+                arrivalsByMessage.getOrDefault(images.getMessageId(), images.getMessageId()),
+                isFolderDeletion
+                        && !Flags.hasAny(images.getBefore().getFlags(), Flags.DELETED)
+                        && !folder.value.equals(FolderNames.JUNK));
+        RemovalKey key = new RemovalKey(
+                images.getEmailId(),
+                folder,
+                message.isOfDeletedFolder(),
+                removal.getOperationId() != 0,
+                !request.hasUntilMs() || removal.getTimeMs() <= request.getUntilMs(),
+                removal.getPosition() > endPosition);
+        RemovedMessage replaced = messagesByKey.putLast(key, message);
+        memory.accept(Flags.estimateKeywordBytes(flags)
+                + (replaced == null ? ENTRY_SIZE_BYTES : -Flags.estimateKeywordBytes(replaced.flags())));
     }
 }

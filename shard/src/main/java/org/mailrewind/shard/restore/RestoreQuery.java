@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.DeletedFolder;
 import org.mailrewind.client.proto.DeletedMail;
@@ -15,7 +16,7 @@ import org.mailrewind.client.proto.Removal;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.model.Address;
-import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.MemoryMeter;
@@ -25,7 +26,7 @@ import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.shard.machine.Refusals;
 import org.mailrewind.shard.proto.RestoreMessages;
 import org.mailrewind.shard.restore.RemovalHistory.RemovedMessage;
-import org.mailrewind.store.ShardReader;
+import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 import org.mailrewind.store.StoredOperation;
 import org.mailrewind.store.notice.EmailDescriptions;
@@ -46,61 +47,95 @@ public final class RestoreQuery {
     private static final long MAX_COMMAND_HASHED_BYTES = 16 << 20;
 
     private static final int MAX_PAGE_COMMAND_COUNT = 200;
+    private static final long PAGE_ENTRY_SIZE_BYTES = 150;
 
-    /**
-     * One step of a restore.
-     *
-     * @param commands empty once the restore is complete
-     * @param firstEmailId the start of the window in which the next page continues
-     */
-    public record Page(List<RestoreMessages> commands, long firstEmailId) {}
+    /** A selected message, without its window. {@code maxLiveCount} is its value of {@code message_counts}. */
+    private record PageEntry(
+            String destination,
+            long arrival,
+            RestoredMessage message,
+            long maxLiveCount,
+            boolean hasSecondFolder,
+            long hashedBytes) {}
 
-    private final ShardReader shard;
+    private static final Comparator<PageEntry> PAGE_ORDER =
+            Comparator.comparing(PageEntry::destination).thenComparingLong(PageEntry::arrival);
+
+    private final ShardView shard;
     private final RestoreRequest request;
     private final int maxWindowRemovalCount;
+    private @Nullable AppliedRepairs repairs;
 
-    public RestoreQuery(ShardReader shard, RestoreRequest request, int maxWindowRemovalCount) {
+    public RestoreQuery(ShardView shard, RestoreRequest request, int maxWindowRemovalCount) {
         this.shard = shard;
         this.request = request;
         this.maxWindowRemovalCount = maxWindowRemovalCount;
     }
 
     /**
-     * Returns the first commands that the restore still needs. They keep the order of a folder's messages within a window.
-     *
-     * @param firstEmailId from the previous page, or zero
+     * Returns the first commands that the restore still needs, or none once it is complete. They have at most a window's number of
+     * messages, the first ones of all windows, so that each folder keeps its order.
      */
-    public Page selectPage(long firstEmailId) {
+    public List<RestoreMessages> selectPage() {
         StoredOperation operation = shard.getOperation(request.getOperationId());
         if (operation.finished()) {
-            return new Page(List.of(), 0);
+            return List.of();
         }
-        List<RestoreMessages> commands = new ArrayList<>();
+        int maxEntryCount = Math.min(maxWindowRemovalCount, MAX_PAGE_COMMAND_COUNT * MAX_COMMAND_MESSAGE_COUNT);
+        PriorityQueue<PageEntry> entries = new PriorityQueue<>(PAGE_ORDER.reversed());
+        Map<String, List<PageEntry>> entriesByDestination = new TreeMap<>();
         long[] sizeBytes = {0};
-        long pageId = 0;
-        // Before the first message returns, all windows must fit into the quota.
-        boolean checksAllWindows = operation.removedCount() == 0;
-        long windowId = firstEmailId;
-        do {
-            pageId = commands.isEmpty() ? windowId : pageId;
-            windowId = visitWindow(windowId, operation.startPosition(), (selection, _) -> {
-                sizeBytes[0] += selection.sizeBytes;
-                if (commands.isEmpty()) {
-                    commands.addAll(createCommands(selection));
-                }
-            });
-        } while (windowId != 0 && (checksAllWindows || commands.isEmpty()));
-        checkQuota(sizeBytes[0]);
-        return new Page(commands, pageId);
+        try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(RestoreQuery.class)) {
+            MemoryMeter meter = new MemoryMeter(memory);
+            long windowId = 0;
+            do {
+                windowId = visitWindow(windowId, operation.startPosition(), (selection, _) -> {
+                    sizeBytes[0] += selection.sizeBytes;
+                    if (request.getDestination().isEmpty()) {
+                        selection
+                                .deletedFolders
+                                .keySet()
+                                .forEach(name -> entriesByDestination.put(name, new ArrayList<>()));
+                    }
+                    for (RemovedMessage message : selection.messages) {
+                        PageEntry entry = createEntry(selection, message);
+                        meter.accept(estimateSizeBytes(entry));
+                        entries.add(entry);
+                        if (entries.size() > maxEntryCount) {
+                            meter.accept(-estimateSizeBytes(entries.remove()));
+                        }
+                    }
+                });
+            } while (windowId != 0);
+            checkQuota(sizeBytes[0]);
+            entries.stream()
+                    .sorted(PAGE_ORDER)
+                    .forEachOrdered(entry -> entriesByDestination
+                            .computeIfAbsent(entry.destination(), _ -> new ArrayList<>())
+                            .add(entry));
+            return entriesByDestination.entrySet().stream()
+                    .flatMap(folder -> createCommands(folder.getKey(), folder.getValue()).stream())
+                    .limit(MAX_PAGE_COMMAND_COUNT)
+                    .map(RestoreMessages.Builder::build)
+                    .toList();
+        }
+    }
+
+    private static long estimateSizeBytes(PageEntry entry) {
+        return PAGE_ENTRY_SIZE_BYTES
+                + Flags.estimateKeywordBytes(entry.message().getFlags());
     }
 
     /** Passes the window from {@code firstEmailId} to {@code visitor}, and returns the next one's first id, or zero. */
     private long visitWindow(long firstEmailId, long endPosition, BiConsumer<RestoreSelection, MemoryMeter> visitor) {
         StoredMailbox mailbox = getMailbox();
+        if (repairs == null) {
+            repairs = new AppliedRepairs(shard, new Address(request.getAddress()), mailbox);
+        }
         try (MemoryBudget.Reservation memory = MemoryBudget.PROCESS.openReservation(RestoreQuery.class)) {
             MemoryMeter meter = new MemoryMeter(memory);
             EmailWindow window = new EmailWindow(mailbox, request.getSinceMs(), firstEmailId, maxWindowRemovalCount);
-            visitor.accept(new RestoreSelection(mailbox, request, window, endPosition, meter), meter);
+            visitor.accept(new RestoreSelection(mailbox, repairs, request, window, endPosition, meter), meter);
             return window.getNextFirstId();
         }
     }
@@ -117,62 +152,52 @@ public final class RestoreQuery {
         }
     }
 
-    private List<RestoreMessages> createCommands(RestoreSelection selection) {
-        Map<String, List<RemovedMessage>> messagesByDestination = selection.messages.stream()
-                .sorted(Comparator.comparingLong(RemovedMessage::arrival))
-                .collect(Collectors.groupingBy(selection::getDestination, TreeMap::new, Collectors.toList()));
-        if (request.getDestination().isEmpty()) {
-            selection.deletedFolders.keySet().forEach(name -> messagesByDestination.putIfAbsent(name, List.of()));
-        }
-        return messagesByDestination.entrySet().stream()
-                .flatMap(entry -> splitIntoVerbs(selection, entry.getKey(), entry.getValue()).stream())
-                .limit(MAX_PAGE_COMMAND_COUNT)
-                .map(restore -> createCommand(selection, restore))
-                .toList();
+    private static PageEntry createEntry(RestoreSelection selection, RemovedMessage message) {
+        int restoredCount = selection.countsBySecondFolderEmail.getOrDefault(message.emailId(), 0);
+        return new PageEntry(
+                selection.getDestination(message),
+                message.arrival(),
+                RestoredMessage.newBuilder()
+                        .setEmailId(message.emailId().value())
+                        .setFlags(message.flags())
+                        .build(),
+                selection.getLiveMessageCount(message.emailId().value()) + Math.max(0, restoredCount - 1),
+                restoredCount > 0,
+                selection.finder.countHashedBytes(message.emailId()));
     }
 
-    private RestoreMessages createCommand(RestoreSelection selection, Restore.Builder restore) {
-        RestoreMessages.Builder command = RestoreMessages.newBuilder()
-                .setMailboxId(selection.mailbox.getId().value())
+    /** Without {@code entries}, the one command creates the folder. */
+    private List<RestoreMessages.Builder> createCommands(String destination, List<PageEntry> entries) {
+        StoredMailbox mailbox = getMailbox();
+        RestoreMessages empty = RestoreMessages.newBuilder()
+                .setMailboxId(mailbox.getId().value())
                 .setOperationId(request.getOperationId())
-                .setLastCutover(selection.mailbox.getLastCutover())
-                .setRestore(restore);
-        for (RestoredMessage message : restore.getMessagesList()) {
-            long maxCount = selection.getLiveMessageCount(message.getEmailId());
-            Integer restoredCount = selection.countsBySecondFolderEmail.get(new EmailId(message.getEmailId()));
-            if (restoredCount != null) {
-                command.addSecondFolderEmailIds(message.getEmailId());
-                maxCount += restoredCount - 1;
-            }
-            if (maxCount > 0) {
-                command.putMessageCounts(message.getEmailId(), maxCount);
-            }
-        }
-        return command.build();
-    }
-
-    private static List<Restore.Builder> splitIntoVerbs(
-            RestoreSelection selection, String destination, List<RemovedMessage> messages) {
-        List<Restore.Builder> verbs =
-                new ArrayList<>(List.of(Restore.newBuilder().setDestination(destination)));
+                .setLastCutover(mailbox.getLastCutover())
+                .setRestore(Restore.newBuilder().setDestination(destination))
+                .build();
+        List<RestoreMessages.Builder> commands = new ArrayList<>(List.of(empty.toBuilder()));
         long sizeBytes = 0;
         long hashedBytes = 0;
-        for (RemovedMessage message : messages) {
-            if (verbs.getLast().getMessagesCount() == MAX_COMMAND_MESSAGE_COUNT
+        for (PageEntry entry : entries) {
+            if (commands.getLast().getRestoreBuilder().getMessagesCount() == MAX_COMMAND_MESSAGE_COUNT
                     || sizeBytes > MAX_COMMAND_SIZE_BYTES
                     || hashedBytes > MAX_COMMAND_HASHED_BYTES) {
-                verbs.add(Restore.newBuilder().setDestination(destination));
+                commands.add(empty.toBuilder());
                 sizeBytes = 0;
                 hashedBytes = 0;
             }
-            verbs.getLast()
-                    .addMessages(RestoredMessage.newBuilder()
-                            .setEmailId(message.emailId().value())
-                            .setFlags(message.flags()));
-            sizeBytes += message.flags().getSerializedSize();
-            hashedBytes += selection.finder.countHashedBytes(message.emailId());
+            RestoreMessages.Builder command = commands.getLast();
+            command.getRestoreBuilder().addMessages(entry.message());
+            if (entry.hasSecondFolder()) {
+                command.addSecondFolderEmailIds(entry.message().getEmailId()).setSelectedVersion(mailbox.getVersion());
+            }
+            if (entry.maxLiveCount() > 0) {
+                command.putMessageCounts(entry.message().getEmailId(), entry.maxLiveCount());
+            }
+            sizeBytes += entry.message().getFlags().getSerializedSize();
+            hashedBytes += entry.hashedBytes();
         }
-        return verbs;
+        return commands;
     }
 
     /** Lists what a restore would add, with the {@code limit} latest removals. */

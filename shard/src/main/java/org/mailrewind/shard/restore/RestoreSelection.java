@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Removal;
 import org.mailrewind.client.proto.RestoreRequest;
-import org.mailrewind.model.Address;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
@@ -36,6 +35,9 @@ final class RestoreSelection {
             .reversed();
 
     private static final int LIVE_MESSAGE_SIZE_BYTES = 300;
+
+    /** An email with more live messages is omitted without reading them. */
+    private static final int MAX_LIVE_MESSAGE_COUNT = 100_000;
 
     /** What two emails with equal bytes have in common. */
     private record ContentKey(long messageIdHash, int bodySizeBytes) {}
@@ -63,14 +65,18 @@ final class RestoreSelection {
 
     /** @param endPosition an email that has had a later removal is omitted, so that a restore never competes with the user */
     RestoreSelection(
-            StoredMailbox mailbox, RestoreRequest request, EmailWindow window, long endPosition, MemoryMeter memory) {
+            StoredMailbox mailbox,
+            AppliedRepairs repairs,
+            RestoreRequest request,
+            EmailWindow window,
+            long endPosition,
+            MemoryMeter memory) {
         this.mailbox = mailbox;
         this.request = request;
         this.window = window;
         this.endPosition = endPosition;
         finder = new FamilyFinder(mailbox);
-        RemovalHistory history =
-                new RemovalHistory(mailbox, new Address(request.getAddress()), window, request.getSinceMs(), memory);
+        RemovalHistory history = new RemovalHistory(mailbox, repairs, window, request, endPosition, memory);
         deletedFolders = history.folders.listDeletedFolders();
         deletedFolders
                 .entrySet()
@@ -98,7 +104,8 @@ final class RestoreSelection {
         Map<EmailId, List<RemovedMessage>> removalsByContent = new HashMap<>();
         Set<EmailId> emailIds = new HashSet<>();
         for (RemovedMessage message : history.messages.reversed()) {
-            if (findEmail(message.emailId()) != null) {
+            if (findEmail(message.emailId()) != null
+                    && getLiveMessageCount(message.emailId().value()) <= MAX_LIVE_MESSAGE_COUNT) {
                 removalsByContent
                         .computeIfAbsent(getContentId(message.emailId()), _ -> new ArrayList<>(1))
                         .add(message);

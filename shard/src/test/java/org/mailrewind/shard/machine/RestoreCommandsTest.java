@@ -8,6 +8,7 @@ import static org.mailrewind.shard.machine.Requests.move;
 import static org.mailrewind.shard.machine.Requests.select;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.mailrewind.client.MailboxClient;
@@ -17,8 +18,10 @@ import org.mailrewind.client.proto.EmailContent;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.RestoreRequest;
 import org.mailrewind.client.proto.Selection;
+import org.mailrewind.model.EmailId;
 import org.mailrewind.shard.proto.Command;
 import org.mailrewind.shard.proto.RestoreMessages;
+import org.mailrewind.shard.restore.RemovalHistories;
 import org.mailrewind.shard.restore.RestoreQuery;
 import org.mailrewind.store.FamilyFinder;
 
@@ -47,8 +50,7 @@ class RestoreCommandsTest extends ShardFixture {
         assertThat(selectCommands()).isEmpty();
         RestoreRequest repetition = REQUEST.toBuilder().setOperationId(2).build();
         shard.apply(Command.newBuilder().setStartRestore(repetition));
-        assertThat(shard.<List<RestoreMessages>>read(view ->
-                        new RestoreQuery(view, repetition, 1000).selectPage(0).commands()))
+        assertThat(shard.<List<RestoreMessages>>read(view -> new RestoreQuery(view, repetition, 1000).selectPage()))
                 .isEmpty();
 
         // A retried page, or a concurrent restore, logs a command that was selected before the first one applied.
@@ -84,15 +86,7 @@ class RestoreCommandsTest extends ShardFixture {
         assertThat(listing).isEqualTo(shard.read(view -> new RestoreQuery(view, REQUEST, 1000).listDeletedMail(4)));
         shard.apply(Command.newBuilder().setStartRestore(REQUEST));
 
-        RestoreQuery.Page page = new RestoreQuery.Page(List.of(), 0);
-        do {
-            long firstEmailId = page.firstEmailId();
-            page = shard.read(view -> new RestoreQuery(view, REQUEST, 3).selectPage(firstEmailId));
-            for (RestoreMessages command : page.commands()) {
-                assertThat(command.getRestore().getMessagesCount()).isLessThanOrEqualTo(3);
-                shard.apply(Command.newBuilder().setRestore(command));
-            }
-        } while (!page.commands().isEmpty());
+        restoreInWindows(3);
 
         assertThat(shard.listMessages("INBOX")).hasSize(10);
     }
@@ -115,9 +109,78 @@ class RestoreCommandsTest extends ShardFixture {
                 .containsExactly(47, 13);
     }
 
+    @Test
+    void folderKeepsItsOrderAcrossWindows() {
+        shard.deliverMany(8, "INBOX");
+        for (int uid = 8; uid > 0; uid--) {
+            shard.write(move(select(shard.getFolder("INBOX").getId(), UidSet.of(uid)), "Archive"));
+        }
+        List<EmailId> expected = listEmailIds("Archive");
+        shard.write(addFlags(selectAll("Archive"), "\\Deleted"));
+        shard.write(expunge(selectAll("Archive")));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+
+        restoreInWindows(3);
+
+        assertThat(listEmailIds("Archive")).isEqualTo(expected);
+    }
+
+    @Test
+    void removalsOfOneEmailFromOneFolderTakeOneEntry() {
+        shard.deliverMany(1, "INBOX");
+        for (int count = 0; count < 6; count++) {
+            shard.write(copy(selectAll("INBOX"), "INBOX"));
+        }
+        shard.write(addFlags(selectAll("INBOX"), "\\Deleted"));
+        shard.write(expunge(selectAll("INBOX")));
+
+        assertThat(shard.<Integer>read(view -> RemovalHistories.countEntries(view, REQUEST)))
+                .isOne();
+    }
+
+    @Test
+    void concurrentRestoreIntoAnotherFolderLeavesNoDuplicate() {
+        shard.write(Requests.createFolder("Projects"));
+        shard.write(Requests.createFolder("Work"));
+        shard.write(Requests.append("Projects", "contract"));
+        shard.write(copy(selectAll("Projects"), "Work"));
+        shard.write(Requests.deleteFolder("Projects"));
+        shard.write(Requests.deleteFolder("Work"));
+        RestoreRequest other =
+                REQUEST.toBuilder().setOperationId(2).setDestination("Archive").build();
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+        shard.apply(Command.newBuilder().setStartRestore(other));
+        List<RestoreMessages> commands = new ArrayList<>(
+                shard.<List<RestoreMessages>>read(view -> new RestoreQuery(view, other, 1000).selectPage()));
+        commands.addAll(selectCommands());
+
+        commands.forEach(command -> shard.apply(Command.newBuilder().setRestore(command)));
+        restoreInWindows(1000);
+
+        assertThat(shard.listMessages("Archive")).hasSize(1);
+        assertThat(shard.listMessages("Projects")).isEmpty();
+        assertThat(shard.listMessages("Work")).isEmpty();
+    }
+
+    private List<EmailId> listEmailIds(String folder) {
+        return shard.listMessages(folder).stream()
+                .map(message -> message.emailId())
+                .toList();
+    }
+
+    private void restoreInWindows(int maxRemovalCount) {
+        List<RestoreMessages> commands;
+        do {
+            commands = shard.read(view -> new RestoreQuery(view, REQUEST, maxRemovalCount).selectPage());
+            for (RestoreMessages command : commands) {
+                assertThat(command.getRestore().getMessagesCount()).isLessThanOrEqualTo(maxRemovalCount);
+                shard.apply(Command.newBuilder().setRestore(command));
+            }
+        } while (!commands.isEmpty());
+    }
+
     private List<RestoreMessages> selectCommands() {
-        return shard.read(
-                view -> new RestoreQuery(view, REQUEST, 1000).selectPage(0).commands());
+        return shard.read(view -> new RestoreQuery(view, REQUEST, 1000).selectPage());
     }
 
     private Selection.Builder selectAll(String folder) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.ControlRequest;
@@ -110,6 +111,96 @@ class RestoreSelectionTest extends UndoFixture {
         emptyFolder("Hacked");
         runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
         assertThat(listMessages()).isEmpty();
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("INBOX: contract");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false,''", "true,false,Junk: phishing", "true,true,Archive: phishing"})
+    void discardAppliesToMailThatWasDeletedBeforeItsUndo(boolean isShown, boolean isMoved, String expected) {
+        call(Requests.deliver("phishing"));
+        if (isShown) {
+            call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        }
+        if (isMoved) {
+            call(Requests.move(selectAll("INBOX"), "Archive"));
+        }
+        emptyFolder(isMoved ? "Archive" : "INBOX");
+        runUndo(createFilterRepair("discard;"));
+
+        restoreFolder("");
+        restoreFolder("");
+
+        assertThat(String.join(", ", listMessages())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revert", "repair", "reverted repair"})
+    void mailReturnsOnceItsDiscardIsNoLongerInForce(String end) {
+        call(Requests.deliver("invoice"));
+        emptyFolder("INBOX");
+        runUndo(createFilterRepair("discard;"));
+        runUndo(end.equals("revert") ? Repair.newBuilder().addRevertedUndos(1) : createFilterRepair("keep;"));
+        if (end.equals("reverted repair")) {
+            runUndo(createFilterRepair("if true { keep; }"));
+            runUndo(Repair.newBuilder().addRevertedUndos(2));
+        }
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void discardOutlastsTheRevertOfALaterUndo() {
+        call(Requests.deliver("phishing"));
+        emptyFolder("INBOX");
+        runUndo(createFilterRepair("discard;"));
+        runUndo(createFilterRepair("keep;"));
+        runUndo(Repair.newBuilder().addRevertedUndos(2));
+
+        restoreFolder("");
+
+        assertThat(listMessages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,''", "true,Junk: phishing"})
+    void cancelledUploadDoesNotReturnToItsFolder(boolean isShown, String expected) {
+        call(Requests.createFolder("Hacked").setClientAddress(CLIENT));
+        call(Requests.append("Hacked", "phishing").setClientAddress(CLIENT));
+        if (isShown) {
+            call(Requests.fetch(getFolderId("Hacked"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        }
+        call(Requests.deleteFolder("Hacked"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        restoreFolder("");
+
+        assertThat(String.join(", ", listMessages())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "upload", "late upload"})
+    void mailThatACancelledClientHadTransferredIsNotLost(String transfer) {
+        call(Requests.append("INBOX", "contract"));
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        call(Requests.createFolder("Hacked").setClientAddress(CLIENT));
+        MailboxRequest.Builder request = transfer.equals("copy")
+                ? Requests.copy(selectAll("INBOX"), "Hacked")
+                : Requests.append("Hacked", "contract");
+        if (!transfer.equals("late upload")) {
+            call(request.setClientAddress(CLIENT));
+        }
+        call(Requests.addFlags(selectAll("INBOX"), "\\Deleted").setClientAddress(CLIENT));
+        call(Requests.expunge(selectAll("INBOX")).setClientAddress(CLIENT));
+        if (transfer.equals("late upload")) {
+            call(request.setClientAddress(CLIENT));
+        }
+        call(Requests.deleteFolder("Hacked"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
 
         restoreFolder("");
 

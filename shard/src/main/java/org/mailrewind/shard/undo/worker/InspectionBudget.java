@@ -49,9 +49,13 @@ final class InspectionBudget implements AutoCloseable {
             throw new RefusedException(FailureCode.FAILURE_CODE_NOT_PERMITTED, String.valueOf(e.getMessage()));
         }
         pace.awaitAllowance();
-        if (pace.getElapsedNanos() > TIMEOUT.toNanos()) {
+        if (hasElapsed(TIMEOUT)) {
             throw new OverloadedException("the inspection did not end within " + TIMEOUT.toSeconds() + " s");
         }
+    }
+
+    boolean hasElapsed(Duration duration) {
+        return pace.getElapsedNanos() > duration.toNanos();
     }
 
     @Override

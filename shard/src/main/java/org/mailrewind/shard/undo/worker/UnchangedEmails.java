@@ -1,6 +1,7 @@
 package org.mailrewind.shard.undo.worker;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ final class UnchangedEmails {
     private static final int LISTED_EMAIL_COST = 100;
 
     private static final int MAX_PAGE_EMAIL_COUNT = 2000;
+
+    /** A page ends after the mailbox that exceeds this, so that an operator sees rows and progress. */
+    private static final Duration PAGE_DURATION = Duration.ofMillis(400);
 
     private record TotalKey(NoChangeReason reason, String oldFolder, String newFolder) {}
 
@@ -86,6 +90,9 @@ final class UnchangedEmails {
                         return email.emailId().value();
                     }
                 }
+            }
+            if (budget.hasElapsed(PAGE_DURATION)) {
+                scan.endPage();
             }
             return PageToken.MAILBOX_END;
         });
