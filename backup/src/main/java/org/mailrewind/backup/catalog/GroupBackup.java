@@ -219,6 +219,16 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
         return isObjectDamaged(getLogName(runId, range));
     }
 
+    /** Deletes the damage marker of a log batch that reads intact again. */
+    public void unmarkIfIntact(String runId, LogRange range) {
+        try {
+            readLogBatch(runId, range);
+            deleteDamageMarker(formatLogBatchId(runId, range));
+        } catch (BackupException.DamagedException _) {
+            // The marker stays until the batch expires.
+        }
+    }
+
     private boolean isObjectDamaged(String name) {
         try {
             store.findObject(name);

@@ -89,6 +89,11 @@ final class RunAudit {
             return;
         }
         RunCatalog catalog = backup.readCatalog();
+        DamageMarkers earlierMarkers = backup.listDamageMarkers();
+        // One batch that is still damaged keeps the gap, so a few reads per check suffice.
+        runIds.forEach(runId -> earlierMarkers.getRanges(runId).stream()
+                .limit(MAX_READ_BATCH_COUNT)
+                .forEach(range -> backup.unmarkIfIntact(runId, range)));
         DamageMarkers markers = backup.listDamageMarkers();
         for (String runId : runIds) {
             boolean isObsolete = catalog.isRunExpired(runId)

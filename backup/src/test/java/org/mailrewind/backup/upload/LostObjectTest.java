@@ -299,6 +299,22 @@ final class LostObjectTest extends StoreFixture {
     }
 
     @Test
+    void instantsReturnWithTheIntactCopyOfADamagedLogBatch() throws IOException {
+        runCycles(3);
+        long timeMs = runCycles(1);
+        List<String> batch = List.of(store.listNames("/log/").getLast());
+        damageObjects(batch);
+        Verification.verifyBackup(backup, GroupBackup::putDamageMarker, _ -> {});
+        runCycles(4);
+
+        // The second change of the bit takes the first back.
+        damageObjects(batch);
+        runCycles(CHECKPOINT_INTERVAL);
+
+        assertThat(backup.listRestorableRanges().getFirst().endMs()).isGreaterThanOrEqualTo(timeMs);
+    }
+
+    @Test
     void lostLatestVersionsLoseNoCommand() throws IOException {
         runCycles(20);
         List<String> versions = store.listNames("/runs/");

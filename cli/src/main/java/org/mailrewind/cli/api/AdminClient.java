@@ -139,8 +139,16 @@ public final class AdminClient {
 
     private boolean isUpgradeFinished() throws IOException, InterruptedException {
         // A survey waits for every node. A node of an earlier release ignores the parameter.
-        ObjectNode status = get(CLUSTER_STATUS.with("survey", "false"));
-        return status.path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
+        try {
+            ObjectNode status = get(CLUSTER_STATUS.with("survey", "false"));
+            return status.path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
+        } catch (ApiException e) {
+            // A helpdesk token cannot read the level, so only the node checks its restore.
+            if (e.getBody().path("code").asText().equals("forbidden")) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** Receives the pages of a listing, in order. */

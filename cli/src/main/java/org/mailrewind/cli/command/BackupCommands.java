@@ -9,6 +9,7 @@ import static org.mailrewind.cli.output.Text.formatSection;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.cli.api.AdminClient;
 import org.mailrewind.cli.api.Json;
@@ -197,6 +199,14 @@ final class BackupCommands extends BaseCommand {
     }
 
     private int exportMailbox(ObjectNode body, String mailbox, Path maildir) throws IOException, InterruptedException {
+        // An export updates its directory, which would take a newer one back to the backup's instant.
+        if (Files.isDirectory(maildir)) {
+            try (Stream<Path> entries = Files.list(maildir)) {
+                if (entries.findAny().isPresent()) {
+                    throw new IOException(maildir + " is not empty; --maildir must name a new or empty directory");
+                }
+            }
+        }
         ObjectNode copy = runJob(Resource.of("backup", "copies"), body.put("mailbox", mailbox));
         String id = copy.path("id").asText();
         ObjectNode result;

@@ -100,6 +100,21 @@ class CommandLineTest {
     }
 
     @Test
+    void helpdeskRestoresWithoutReadingTheFeatureLevel() {
+        addReply(403, "{'error': 'the token has the role helpdesk', 'code': 'forbidden'}");
+        addReply(200, "{'operation_id': 'op1', 'kind': 'restore', 'messages_restored': 1}");
+        assertThat(execute("mailbox", "restore", "a@b")).isZero();
+    }
+
+    @Test
+    void mailboxOfABackupIsNotWrittenToAUsedDirectory() {
+        assertThat(execute("backup", "restore", "--mailbox", "a@b", "--maildir", directory.toString()))
+                .isEqualTo(1);
+        assertThat(errorOutput.toString()).contains("is not empty");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
     void routeThatANodeLacksIsRetried() throws IOException {
         addReply(404, "{'error': 'there is no GET /api/v1/aliases; see /api/v1/openapi.yaml'}");
         addReply(200, "{'aliases': []}");

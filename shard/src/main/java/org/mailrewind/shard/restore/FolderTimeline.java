@@ -27,7 +27,8 @@ final class FolderTimeline {
         /** The deletion of a folder that has not returned since. */
         private @Nullable Removal deletion;
 
-        private boolean isCreationCancelled;
+        /** The position of the Cutover that cancels its creation, or zero. A folder with messages outlasts that. */
+        private long cancellingCutoverPosition;
 
         FolderName(String value) {
             this.value = value;
@@ -80,7 +81,7 @@ final class FolderTimeline {
     /** Records that {@code deletion} is about to remove the folder. */
     void addDeletion(String liveName, Removal deletion) {
         FolderName folder = getFolder(liveName);
-        if (!folder.isCreationCancelled && !renamedByLiveName.containsKey(liveName)) {
+        if (deletion.getPosition() > folder.cancellingCutoverPosition && !renamedByLiveName.containsKey(liveName)) {
             folder.deletion = deletion;
             recreatedNames.remove(liveName);
         }
@@ -93,7 +94,7 @@ final class FolderTimeline {
             case LAYOUT_EVENT_KIND_FOLDER_CREATED -> {
                 // A folder that is followed already has outlasted a cancelled deletion or rename.
                 if (!existingByValue.containsKey(name)) {
-                    getFolder(name).isCreationCancelled = true;
+                    getFolder(name).cancellingCutoverPosition = cutoverPosition;
                 }
             }
             case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> {
@@ -131,7 +132,8 @@ final class FolderTimeline {
         switch (event.getKind()) {
             case LAYOUT_EVENT_KIND_FOLDER_CREATED -> {
                 recreatedNames.add(name);
-                existingByValue.computeIfPresent(name, (_, folder) -> folder.isCreationCancelled ? null : folder);
+                existingByValue.computeIfPresent(
+                        name, (_, folder) -> folder.cancellingCutoverPosition != 0 ? null : folder);
             }
             case LAYOUT_EVENT_KIND_FOLDER_REMOVED -> {
                 FolderName folder = renamedByLiveName.remove(name) == null ? existingByValue.remove(name) : null;

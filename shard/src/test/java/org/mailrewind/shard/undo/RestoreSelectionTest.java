@@ -221,6 +221,19 @@ class RestoreSelectionTest extends UndoFixture {
     }
 
     @Test
+    void folderThatOutlastsItsCancelledCreationReturns() {
+        call(Requests.createFolder("Projects").setClientAddress(CLIENT));
+        call(Requests.append("Projects", "contract"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        call(Requests.move(selectAll("Projects"), "Archive"));
+        call(Requests.deleteFolder("Projects"));
+
+        restoreFolder("");
+
+        assertThat(getFolderId("Projects")).isPositive();
+    }
+
+    @Test
     void folderThatACancelledClientHadReplacedReturns() {
         createFolder("Own");
         call(Requests.deleteFolder("Own").setClientAddress(CLIENT));
