@@ -26,3 +26,20 @@ own first entry, so the earlier hand-overs of a leader that does not serve yet c
 **Cost.** Followers catch up later, and so do their returns to the preferred leader. A smaller `storage.log_size` still shortens the restart in proportion.
 
 **Test.** `StartupBacklogTest`.
+
+## A second look (open)
+
+Three nodes with 24 shards and `storage.log_size: 128MiB` were killed after 400,000 verbs, on a machine with a load average of 200. One run.
+
+| | Seconds | Core-seconds per node |
+| --- | --- | --- |
+| The first answer to `cluster status` | 18 | 12 to 14 |
+| Half of the shards have a leader | 30 | 23 to 27 |
+| All have one | 49 | 38 to 41 |
+
+Each node used about 0.8 cores throughout, so this run waited for the CPU and shows no other cause. On 8 free cores those 27 core-seconds would take under 4 s, but the full size has eight times the log.
+Whether it meets 10 s needs the full size. Flushing each replica after a fixed number of commands would bound the backlog, as a smaller log does. It was not built: its cost is more compaction in
+the load and the undo, which this machine cannot measure either.
+
+**Replicas that restart, and checkpoints that fail, at full size.** No log of those runs was kept, and this load caused neither. In the earlier run, the restarts were those of leaders whose log sync hung for 1.5 s,
+which is intended and keeps the state. By reading, such a restart cancels a running checkpoint, which logs "Failed to write a checkpoint" and is repeated. That this explains them is a guess.

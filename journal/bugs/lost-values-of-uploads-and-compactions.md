@@ -1,6 +1,6 @@
 # A lost chunk of an unpublished upload, and a moved body in the backup
 
-**Found** as leads by independent testers (models), by reading. Neither was shown on real processes.
+**Found** as leads by independent testers (models), by reading. Only the second was then shown on real processes, by `history/damage_backup_supplies_lost_body.py --scenario moved`.
 
 | Case | Cause | Fix | Test |
 | --- | --- | --- | --- |

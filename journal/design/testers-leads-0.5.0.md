@@ -56,7 +56,7 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 - After a restart with the clock set back, `RecordedTimes` takes a peer's higher time as proof of a revert.
 - Two front-ends with one name raise the topology's epoch at each heartbeat.
 - `cluster drain-node` waits for ever if another operator ends the drain with `add-node`.
-- `RENAME` can give a name a lower UIDVALIDITY, and `VANISHED (EARLIER)` can span UIDs that never existed.
+- `RENAME` can give a name a lower UIDVALIDITY, and `VANISHED (EARLIER)` can span UIDs that never existed. Neither was changed: the value still differs from the name's earlier one, and no client holds such a UID.
 - No recorded run has had rescans, TLS or a lossy recovery under load.
 
 ## After the speed work
