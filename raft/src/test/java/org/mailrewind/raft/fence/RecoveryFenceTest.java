@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -19,6 +21,7 @@ import org.mailrewind.raft.fence.RaftModel.Scenario;
 import org.mailrewind.raft.fence.RaftModel.State;
 import org.mailrewind.rpc.NodeAddress;
 
+@Timeout(value = 20, unit = TimeUnit.MINUTES) // The searches are finite, and take minutes of CPU time.
 class RecoveryFenceTest {
     private static final int MAX_TERM = Integer.getInteger("model.terms", 3);
     private static final int MAX_RESTART_COUNT = Integer.getInteger("model.restarts", 1);
