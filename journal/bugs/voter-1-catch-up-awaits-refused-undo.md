@@ -1,15 +1,8 @@
-# voter-1: a resumed shard waits without end for an undo that it has refused
+# voter-1: a resumed shard waited without end for an undo that it had refused
 
-**Found** by an independent tester (a model).
-
-**How it shows.** A shard is stopped. With `--allow-unavailable`, the operator commits a repair from a point that the shard has reclaimed, and then
-another from a valid point. After `cluster resume`, both undos stay `committing`, and cannot be aborted. Every later undo waits for that shard, and
-`cluster status` reports no problem. If the shard returns without a resume, the first undo leaves it out and the second repairs it.
-
-**Cause.** `CatchUpTask.onRefusal` drops the first undo's steps. The second undo's directive names the first in `preceding_undos`, so `onProgress`
-repeats it until the first is committed on the shard or has ended. Only the first undo's own task can end it, and `GapService.checkUndosCurrent`
-refuses that task's directives until the catch-up is complete.
-
-**Test.** `history/voter_catch_up_awaits_refused_undo.py`.
-
-Open.
+- **Found by:** an independent tester (a model). It is a regression of the fix of [stuck-commit](stuck-commit-cannot-be-reverted.md).
+- **Symptom:** after `cluster resume`, two degraded commits stayed `committing`, and the shard accepted no undo. It had reclaimed the first one's rewind point.
+- **Cause:** the catch-up polled the second undo, which waited for the first. Only the first one's own task could end it, and the shard refused that task until the catch-up had ended.
+- **Fix:** the catch-up removes a refused commit from the `preceding_undos` of its later steps. A shard in its catch-up also accepts the directives of a commit that it is running, with an equal extent,
+  so that its failed mailboxes are reported and can be skipped.
+- **Tests:** `CatchUpTaskTest.laterUndoDoesNotWaitForACommitThatTheShardHasRefused`, `ForcedRecoveryTest.catchUpAdmitsADirectiveOfTheRunningStageOnly` and the script `voter_catch_up_awaits_refused_undo`.

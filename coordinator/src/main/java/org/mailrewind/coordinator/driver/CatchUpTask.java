@@ -2,8 +2,10 @@ package org.mailrewind.coordinator.driver;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.RefusedException;
@@ -50,6 +52,9 @@ final class CatchUpTask implements ShardTask {
     /** The sequences of the undos that were open when {@link #steps} was listed, by id. */
     private Map<Long, Long> openSequencesByUndo = Map.of();
 
+    /** Only their own tasks can end these commits, and only after the catch-up, so no step may wait for them. */
+    private final Set<Long> refusedCommitIds = new HashSet<>();
+
     private CatchUpStatus lastStatus = CatchUpStatus.getDefaultInstance();
 
     CatchUpTask(int shard, long recoveryEpoch, Environment environment) {
@@ -66,12 +71,16 @@ final class CatchUpTask implements ShardTask {
     @Override
     public ControlRequest.Builder createRequest(int shard) {
         if (steps != null && !steps.isEmpty()) {
+            UndoDirective.Builder directive = UndoDirectives.restrictToShard(
+                    steps.getFirst().directive(), shard, environment.state().get());
+            List<Long> precedingIds = directive.getPrecedingUndosList().stream()
+                    .filter(id -> !refusedCommitIds.contains(id))
+                    .toList();
             return ControlRequest.newBuilder()
                     .setIsCatchUp(true)
-                    .setDirectUndo(UndoDirectives.restrictToShard(
-                                    steps.getFirst().directive(),
-                                    shard,
-                                    environment.state().get())
+                    .setDirectUndo(directive
+                            .clearPrecedingUndos()
+                            .addAllPrecedingUndos(precedingIds)
                             .setWaitMs(WAIT_MS));
         }
         CoordinatorState state = environment.state().get();
@@ -167,7 +176,11 @@ final class CatchUpTask implements ShardTask {
     @Override
     public Next onRefusal(int shard, RefusedException refusal) {
         LOG.warn("Shard {} refused a request that it may have lost: {}", shard, refusal.getMessage());
-        return steps != null && steps.pollFirst() != null ? Next.CONTINUE : Next.POLL;
+        LostDirectives.Step step = steps == null ? null : steps.pollFirst();
+        if (step != null && LostDirectives.isCommit(step)) {
+            refusedCommitIds.add(step.directive().getUndo());
+        }
+        return step != null ? Next.CONTINUE : Next.POLL;
     }
 
     @Override

@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.ControlResponse;
+import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.UndoDirective;
 import org.mailrewind.client.proto.UndoProgress;
 import org.mailrewind.client.proto.UndoStep;
@@ -45,11 +47,7 @@ class CatchUpTaskTest {
                     .setState(UndoState.UNDO_STATE_COMMITTING)
                     .setPaused(id == 1);
         }
-        task.onResponse(
-                0,
-                ControlResponse.newBuilder()
-                        .setCatchUp(CatchUpStatus.newBuilder().setAwaitsUndos(true))
-                        .build());
+        reportLostUndos();
         for (int step = 0; step < 3; step++) {
             reportProgress(UndoProgress.newBuilder().setDone(true));
         }
@@ -72,6 +70,30 @@ class CatchUpTaskTest {
 
         assertThat(task.createRequest(0).hasCatchUp()).isTrue();
         assertThat(task.createRequest(0).getCatchUp().getIsComplete()).isFalse();
+    }
+
+    @Test
+    void laterUndoDoesNotWaitForACommitThatTheShardHasRefused() {
+        state.getUndosBuilder(0).setAllowsUnavailable(true);
+        state.getUndosBuilder(1).getRepairBuilder().addRevertedUndos(1);
+        reportProgress(UndoProgress.newBuilder().setDone(true));
+        reportLostUndos();
+        RefusedException refusal = new RefusedException(FailureCode.FAILURE_CODE_POINT_UNAVAILABLE, "reclaimed");
+
+        task.onRefusal(0, refusal);
+        task.onRefusal(0, refusal);
+
+        assertThat(task.createRequest(0).getDirectUndo().getUndo()).isEqualTo(2);
+        assertThat(task.createRequest(0).getDirectUndo().getPrecedingUndosList())
+                .isEmpty();
+    }
+
+    private void reportLostUndos() {
+        task.onResponse(
+                0,
+                ControlResponse.newBuilder()
+                        .setCatchUp(CatchUpStatus.newBuilder().setAwaitsUndos(true))
+                        .build());
     }
 
     private void reportProgress(UndoProgress.Builder progress) {

@@ -249,11 +249,20 @@ public final class GapService {
         }
     }
 
-    /** Refuses an undo directive as retryable, because the shard would then ignore the earlier ones that it has lost. */
-    public void checkUndosCurrent() {
-        if (stage != CatchUpStage.COMPLETE) {
+    /** Refuses {@code directive} as retryable, because the shard would then ignore the earlier ones that it has lost. */
+    public void checkUndosCurrent(UndoDirective directive) {
+        if (stage != CatchUpStage.COMPLETE && !continuesRunningCommit(directive)) {
             throw new OverloadedException("shard " + replica.getShard() + " awaits its lost undos after a recovery");
         }
+    }
+
+    /** The catch-up can be waiting for such a commit, which may need a skip. It would shorten a new stage. */
+    private boolean continuesRunningCommit(UndoDirective directive) {
+        UndoState state = replica.read(view -> UndoRows.readState(view, directive.getUndo()));
+        return directive.getStep() == UndoStep.UNDO_STEP_COMMIT
+                && state.getStep() == UndoStep.UNDO_STEP_COMMIT
+                && !state.getDone()
+                && state.getExtent().equals(directive.getExtent());
     }
 
     public CompletableFuture<ControlResponse> catchUp(CatchUp request) {

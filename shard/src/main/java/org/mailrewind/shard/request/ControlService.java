@@ -52,7 +52,7 @@ public final class ControlService {
                 replica.getGroup().confirmLeadership().thenApply(_ -> ControlResponse.getDefaultInstance());
             case DIRECT_UNDO -> {
                 if (!request.getIsCatchUp()) {
-                    replica.getGapService().checkUndosCurrent();
+                    replica.getGapService().checkUndosCurrent(request.getDirectUndo());
                 }
                 yield undo.handle(request);
             }

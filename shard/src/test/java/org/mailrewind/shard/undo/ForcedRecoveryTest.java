@@ -480,6 +480,24 @@ class ForcedRecoveryTest extends UndoFixture {
     }
 
     @Test
+    void catchUpAdmitsADirectiveOfTheRunningStageOnly() {
+        replayCancellation();
+        directive.setStep(UndoStep.UNDO_STEP_COMMIT).setSequence(directive.getSequence() + 1);
+        directive.getExtentBuilder().setKeepsOpen(true).addStagesBuilder().setPercent(100);
+        call(ControlRequest.newBuilder().setDirectUndo(directive.setPaused(true)));
+        shard.forceRecovery();
+        requestCatchUp(false);
+        directive.setSequence(directive.getSequence() + 1);
+
+        assertThat(call(ControlRequest.newBuilder().setDirectUndo(directive))
+                        .getUndoProgress()
+                        .getSequence())
+                .isEqualTo(directive.getSequence());
+        assertThatThrownBy(() -> call(ControlRequest.newBuilder().setDirectUndo(directive.clearExtent())))
+                .hasMessageContaining("awaits its lost undos");
+    }
+
+    @Test
     void deletedRecipientIsDeferredUntilTheCatchUpEnds() {
         call(ControlRequest.newBuilder()
                 .setDeleteMailbox(
