@@ -1,14 +1,8 @@
-# voter-2: an undo from a snapshot that a stopped shard lacks omits later mail
+# voter-2: an undo from a snapshot that a stopped shard lacked omitted later mail
 
-**Found** by an independent tester (a model).
-
-**How it shows.** A shard is stopped. The operator creates a snapshot, and commits a repair from it with `--allow-unavailable`. The shard returns
-before the coordinator reaches it, and its faulty filter discards an email. The undo ends `committed` without an error or an omission, and the
-email stays discarded. With the snapshot's time as the rewind point, it is restored.
-
-**Cause.** `ControlCommands.createSnapshot` names the shard's position when the request arrives, although the request has the snapshot's time.
-`RepairValidator` accepts such a pending snapshot, so the operator cannot preview that shard's shorter range.
-
-**Test.** `history/voter_pending_snapshot_omits_later_mail.py`.
-
-Open.
+- **Found by:** an independent tester (a model). The fix of [tools-9](tools-9-stopped-shard-blocks-undo-options.md) made it reachable without a preview.
+- **Symptom:** the shard returned while the coordinator had no quorum, and discarded an email. The undo ended `committed` without an error, and without restoring it.
+- **Cause:** a snapshot got the shard's position when its request arrived, however late.
+- **Fix:** from feature level 5, the request has its delay. Above 1 s, the shard takes the position of 1 s after the acceptance. It estimates that time both from the coordinator's stamp and from its own time less the delay, and takes the later.
+- **What remains:** a request can wait up to 5 s for its shard, so the position can be that much later. Snapshots that are recorded at once still need no clock.
+- **Tests:** `WorkDistributionTest.delayedSnapshotPrecedesTheMailSinceItsAcceptance` and the script `voter_pending_snapshot_omits_later_mail`.

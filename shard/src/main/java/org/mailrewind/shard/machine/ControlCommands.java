@@ -32,6 +32,9 @@ import org.mailrewind.store.StoredOperation;
 
 /** The operator's and the coordinator's writes. */
 final class ControlCommands {
+    /** Synchronized nodes' times differ by less. */
+    private static final long MAX_CLOCK_SKEW_MS = 1000;
+
     private final ShardWriter shard;
 
     ControlCommands(ShardWriter shard) {
@@ -75,8 +78,24 @@ final class ControlCommands {
                             shard.getPositionBefore(Math.max(shard.getHorizonMs(), timeMs))));
             shard.putSnapshot(name, position, timeMs, recoveryEpoch);
         } else if (isNew || request.getSnapshotAcceptedMs() > shard.getSnapshotAcceptedMs(name)) {
-            shard.putSnapshot(name, shard.getPosition(), request.getSnapshotAcceptedMs(), recoveryEpoch);
+            shard.putSnapshot(name, findSnapshotPosition(request), request.getSnapshotAcceptedMs(), recoveryEpoch);
         }
+    }
+
+    /**
+     * A shard that was stopped can serve clients before it gets the snapshot, which must precede their verbs. Each of the two
+     * estimates of its time is too early under one kind of wrong clock, so the later one counts.
+     */
+    private long findSnapshotPosition(ControlRequest request) {
+        if (request.getSnapshotDelayMs() <= MAX_CLOCK_SKEW_MS) {
+            return shard.getPosition();
+        }
+        long timeMs = Math.max(request.getSnapshotAcceptedMs(), shard.getTimeMs() - request.getSnapshotDelayMs())
+                + MAX_CLOCK_SKEW_MS;
+        // A position before the horizon makes an undo report the snapshot as reclaimed.
+        return timeMs < shard.getHorizonMs()
+                ? Math.max(0, shard.getHorizonPosition() - 1)
+                : shard.getPositionBefore(timeMs);
     }
 
     ControlResponse startPurge(PurgeRequest request) {

@@ -221,6 +221,23 @@ class WorkDistributionTest {
     }
 
     @Test
+    void delayedSnapshotPrecedesTheMailSinceItsAcceptance() throws IOException {
+        startGroup(CACHE_BYTES, 1, 1);
+        long acceptedMs = group.getLeader().getTimeMs();
+        group.advanceTime(10_000);
+        deliverEmail(addresses.getFirst());
+        group.advanceTime(10_000);
+        group.applyCommand(Command.newBuilder()
+                .setControl(ControlRequest.newBuilder()
+                        .setCreateSnapshot("late")
+                        .setSnapshotAcceptedMs(acceptedMs)
+                        .setSnapshotDelayMs(20_000)));
+        directive.getRewindPointBuilder().setSnapshot("late");
+
+        assertThat(runStep(UNDO_STEP_REPLAY, _ -> {}).getTotals().getChanges()).isOne();
+    }
+
+    @Test
     void stageOfALostReplicaStartsAgain() throws IOException {
         startGroup(CACHE_BYTES, 1, 300);
         runStep(UNDO_STEP_REPLAY);
