@@ -10,7 +10,7 @@
 Storing a folded key for each account was rejected: existing accounts lack it, and `weiss@` and `weiß@` can both exist.
 
 **Cost.** The key no longer tells which of the two the sender wrote. If only one exists, Postfix accepts mail for the other and then bounces it.
-Other letters that full folding expands, such as ligatures, are not tried.
+Other letters are tried since session-4.
 
 ## relay-2: the same for a domain with a final sigma
 

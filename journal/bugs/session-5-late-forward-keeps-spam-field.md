@@ -1,4 +1,4 @@
-# session-5: a rescan's late forward is sent as spam (open)
+# session-5: a rescan's late forward is sent as spam
 
 **Found by** an independent tester (a model). Ann forwards to Bob, with Postfix and rspamd set up as the guide says. A wrong weight marks an invoice as spam. After the correction,
 `undo run --rescan` forwards it with the faulty scan's `X-Spam: Yes`. rspamd adds 5 points for that field (`SPAM_FLAG`), so an email with 1 point or more
@@ -7,4 +7,9 @@ goes to Bob's Junk, or is discarded. Ann keeps a copy. Other sites get the field
 **Cause.** `OutgoingContent.createForward` sends the stored bytes. `UserFilterDiffBuilder.addLateForward` decides on the rescanned fields, but the entry
 does not record that they replace the stored ones.
 
-Open. `tests/bug-tests/history/session_late_forward_keeps_faulty_spam_field.py` shows it.
+**Fix.** The entry names the rescan, and the forward has the header that the filters saw. Storing the fields in the entry was rejected: 10,000 late forwards share one
+log command. If the answer has expired with the history, the forward only lacks the scanner's fields.
+
+**Limit.** A forward that its delivery queued is sent as it was received, and so is an email whose header exceeds 1 MiB.
+
+**Tests.** `RescanTest.lateForwardHasTheFieldsOfTheRescan` and `history/session_late_forward_keeps_faulty_spam_field`.

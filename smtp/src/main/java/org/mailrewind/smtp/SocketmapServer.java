@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.text.Normalizer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.proto.CheckRecipient;
 import org.mailrewind.security.BlockingConnection;
@@ -24,6 +28,10 @@ public final class SocketmapServer implements Protocol {
     private static final int MAX_LOOKUP_COUNT = 16;
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    private record Folding(String letter, String folded) {}
+
+    private static final List<Folding> FOLDINGS = listFoldings();
 
     /** Asking for one byte refuses only a full mailbox. */
     private static final CheckRecipient CHECK =
@@ -67,7 +75,23 @@ public final class SocketmapServer implements Protocol {
                 .orElse(NOT_FOUND);
     }
 
-    /** Postfix asks for the case-folded address, in which each ß has become "ss", and each ς has become σ. The key itself comes first. */
+    /** Returns the lower-case letters that case folding changes, longest result first. Those that become ASCII would slow every lookup, so only ß counts. */
+    private static List<Folding> listFoldings() {
+        return IntStream.rangeClosed(0x80, Character.MAX_VALUE)
+                .filter(Character::isLowerCase)
+                .mapToObj(Character::toString)
+                .map(letter ->
+                        new Folding(letter, letter.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT)))
+                .filter(folding -> !folding.letter().equals("ς")
+                        && !Normalizer.normalize(folding.folded(), Normalizer.Form.NFC)
+                                .equals(Normalizer.normalize(folding.letter(), Normalizer.Form.NFC))
+                        && (folding.letter().equals("ß")
+                                || !US_ASCII.newEncoder().canEncode(folding.folded())))
+                .sorted(Comparator.comparingInt(folding -> -folding.folded().length()))
+                .toList();
+    }
+
+    /** Postfix asks for the case-folded address, in which, for example, ß has become "ss", and ς has become σ. The key itself comes first. */
     private static List<String> listUnfoldedKeys(String key) {
         List<String> keys = new ArrayList<>(List.of(key));
         // A lookup tries the sigmas of the local part by itself.
@@ -75,12 +99,16 @@ public final class SocketmapServer implements Protocol {
         if (!finalSigmaKey.equals(key)) {
             keys.add(finalSigmaKey);
         }
-        for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-            String text = keys.get(keyIndex);
-            for (int index = text.indexOf("ss", text.lastIndexOf('ß') + 1);
-                    index >= 0 && keys.size() < MAX_LOOKUP_COUNT;
-                    index = text.indexOf("ss", index + 1)) {
-                keys.add(text.substring(0, index) + 'ß' + text.substring(index + 2));
+        for (Folding folding : FOLDINGS) {
+            for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+                String text = keys.get(keyIndex);
+                for (int index = text.indexOf(folding.folded(), text.lastIndexOf(folding.letter()) + 1);
+                        index >= 0 && keys.size() < MAX_LOOKUP_COUNT;
+                        index = text.indexOf(folding.folded(), index + 1)) {
+                    keys.add(text.substring(0, index)
+                            + folding.letter()
+                            + text.substring(index + folding.folded().length()));
+                }
             }
         }
         return keys;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.RefusedException;
 import org.mailrewind.client.proto.FailureCode;
 import org.mailrewind.client.proto.MailboxRequest.OperationCase;
@@ -29,6 +31,15 @@ class SocketmapServerTest {
 
         assertThat(client.listRequests(OperationCase.CHECK_RECIPIENT))
                 .anyMatch(request -> request.getAddress().equals("info@νίκος.example"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"արեւիկ, արևիկ", "\u03bclab, \u00b5lab", "αιδω, ᾳδω"})
+    void caseFoldedKeyIsAlsoTriedWithOtherFoldedLetters(String key, String localPart) {
+        server.answerRequest("recipients " + key + "@example.net");
+
+        assertThat(client.listRequests(OperationCase.CHECK_RECIPIENT))
+                .anyMatch(request -> request.getAddress().equals(localPart + "@example.net"));
     }
 
     @Test

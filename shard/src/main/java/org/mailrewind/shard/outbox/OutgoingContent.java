@@ -2,11 +2,14 @@ package org.mailrewind.shard.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.EmailUploader;
 import org.mailrewind.mime.HeaderBlock;
 import org.mailrewind.mime.HeaderCursor;
@@ -14,6 +17,8 @@ import org.mailrewind.mime.HeaderField;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.NamedAddress;
 import org.mailrewind.shard.filter.OutgoingPolicy;
+import org.mailrewind.shard.proto.ScanAnswer;
+import org.mailrewind.shard.undo.state.ScannerFields;
 import org.mailrewind.store.EmailTable;
 import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.body.Verification;
@@ -40,16 +45,27 @@ record OutgoingContent(long sizeBytes, boolean hasUtf8Header, int partCount, Int
     /**
      * Like any relay, a forward asks for SMTPUTF8 only if its sender did. Otherwise a later server without that extension would
      * bounce the 8-bit headers of older programs.
+     *
+     * @param rescan replaces the stored fields of the spam scanner, unless it is null
      */
-    static OutgoingContent createForward(String address, EmailId emailId, EmailAccess access) {
+    static OutgoingContent createForward(
+            String address, EmailId emailId, @Nullable ScanAnswer rescan, EmailAccess access) {
         StoredEmail email = access.readEmails(emails -> emails.get(emailId));
         byte[] header = access.readEmails(emails -> emails.readHeader(emailId));
         HeaderField received = HeaderBlock.of(header).findFirst("Received");
         // Only the final delivery adds a Return-Path (RFC 5321 4.4).
         HeaderCursor cursor = HeaderBlock.of(header).openCursor();
-        int offset = cursor.advance() && cursor.hasName("Return-Path") ? cursor.getEndOffset() : 0;
-        byte[] prefix =
-                (OutgoingPolicy.FORWARDER_FIELD + ": " + NamedAddress.encodeDomain(address) + "\r\n").getBytes(UTF_8);
+        int headerStart = cursor.advance() && cursor.hasName("Return-Path") ? cursor.getEndOffset() : 0;
+        ByteArrayOutputStream fields = new ByteArrayOutputStream();
+        fields.writeBytes(
+                (OutgoingPolicy.FORWARDER_FIELD + ": " + NamedAddress.encodeDomain(address) + "\r\n").getBytes(UTF_8));
+        // The store keeps only the start of a very large header apart from the body.
+        ScanAnswer answer = header.length == email.headerSizeBytes() ? rescan : null;
+        if (answer != null) {
+            fields.writeBytes(ScannerFields.replace(Arrays.copyOfRange(header, headerStart, header.length), answer));
+        }
+        byte[] prefix = fields.toByteArray();
+        int offset = answer != null ? header.length : headerStart;
         int chunkBytes = EmailUploader.CHUNK_SIZE_BYTES;
         return new OutgoingContent(
                 (long) prefix.length + email.sizeBytes() - offset,

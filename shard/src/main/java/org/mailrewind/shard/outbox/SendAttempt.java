@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.GetAccount;
 import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.MailboxResponse;
@@ -20,7 +21,9 @@ import org.mailrewind.model.NamedAddress;
 import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.OutgoingMail;
 import org.mailrewind.shard.outbox.RelayConnection.RefusalException;
+import org.mailrewind.shard.proto.ScanAnswer;
 import org.mailrewind.shard.replica.ShardAccess;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.store.EmailTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +95,7 @@ final class SendAttempt {
         boolean allowsEightBit = connection.hasExtension("8BITMIME") || connection.hasExtension("SMTPUTF8");
         EmailId emailId = new EmailId(events.entry.getEmailId());
         OutgoingContent content = isForward()
-                ? OutgoingContent.createForward(events.address, emailId, this::readEmails)
+                ? OutgoingContent.createForward(events.address, emailId, findRescanAnswer(), this::readEmails)
                 : OutgoingContent.createReply(OutgoingEmails.composeReply(
                         events.address,
                         events.entry,
@@ -141,6 +144,15 @@ final class SendAttempt {
 
     private boolean isForward() {
         return mail.getAction().getKind() == OutgoingKind.OUTGOING_KIND_FORWARD;
+    }
+
+    /** Once the answer has expired with the history, an empty one only removes the faulty fields. */
+    private @Nullable ScanAnswer findRescanAnswer() {
+        return mail.getRescanId() == 0
+                ? null
+                : replica.read(view -> Objects.requireNonNullElse(
+                        RescanRows.findAnswer(view, mail.getRescanId(), events.entry.getEmailId()),
+                        ScanAnswer.getDefaultInstance()));
     }
 
     /** No view stays open while the relay is slow. */

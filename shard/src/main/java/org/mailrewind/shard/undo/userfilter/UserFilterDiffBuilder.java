@@ -33,6 +33,7 @@ import org.mailrewind.shard.filter.FilterChain;
 import org.mailrewind.shard.filter.UserProgram;
 import org.mailrewind.shard.proto.ResolvedRepair;
 import org.mailrewind.shard.proto.UndoState;
+import org.mailrewind.shard.undo.state.RescanRows;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.UndoRows;
 import org.mailrewind.shard.undo.userfilter.UserFilterReplay.PlannedActions;
@@ -264,6 +265,14 @@ public final class UserFilterDiffBuilder {
             entry.getMailBuilder()
                     .setAction(key.action())
                     .setSender(delivery.envelope().getSender());
+            if (rescanUndo != 0 && mailbox.getShard().getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+                long rescanId = plan.getRescanId(rescanUndo);
+                entry.getMailBuilder()
+                        .setRescanId(
+                                RescanRows.findAnswer(mailbox.getShard(), rescanId, key.emailId()) == null
+                                        ? 0
+                                        : rescanId);
+            }
             if (position > plan.getLastPositionBelowLevel5()) {
                 entry.setFallback(newPlan.getFallback(key.emailId(), key.action()));
             }

@@ -45,6 +45,8 @@ import org.mailrewind.client.proto.UndoStep;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.shard.EmbeddedShard;
 import org.mailrewind.shard.machine.Requests;
+import org.mailrewind.shard.outbox.RelayOptions;
+import org.mailrewind.shard.outbox.TestRelay;
 import org.mailrewind.shard.proto.RescanCommand;
 import org.mailrewind.shard.proto.ScannedEmail;
 import org.mailrewind.shard.proto.UndoCommand;
@@ -102,6 +104,29 @@ class RescanTest {
         shard.close();
         service.close();
         scanner.stop(0);
+    }
+
+    @Test
+    void lateForwardHasTheFieldsOfTheRescan() throws Exception {
+        shard.call(Requests.putScript("main", "redirect \"home@example.com\";", true)
+                        .build())
+                .join();
+        deliver(ANN, RECEIVED_FOR_ALIAS, "invoice");
+        addedFields = "{'X-Rspamd-Score': '1.00'}";
+        setRepair(createRescan(""));
+        commit();
+
+        try (TestRelay relay = new TestRelay();
+                var _ = shard.startOutbox(new RelayOptions(relay.getAddress(), Duration.ZERO, Duration.ofMillis(20)))) {
+            while (relay.acceptedMail.isEmpty()) {
+                Thread.sleep(5);
+            }
+            assertThat(relay.acceptedMail.getFirst().data())
+                    .containsOnlyOnce("X-Rspamd-Score: 1.00\r\n")
+                    .containsOnlyOnce(RECEIVED_FOR_ALIAS)
+                    .containsOnlyOnce("invoice")
+                    .doesNotContain("X-Spam:");
+        }
     }
 
     @Test
