@@ -8,8 +8,8 @@
 | `force_actions` or a local rule acted on the score, which a new weight changed. | A rescore runs no check, and only an effect at the first scan was recorded. | A scan records no symbols if such code reads the result before it is final. The stack tells that code from stock modules such as `greylist`, which a rescan skips. |
 | A map that rspamd downloads from the site's own server changed. | The digest left out every remote map. | It leaves out only those of rspamd.com. |
 
-**Limit.** A rescore by definition keeps the first scan's answers from DNS, statistics and rspamd.com. rspamd also has no digest of a downloaded map that a Lua
-callback parses, and a file outside those directories that is loaded before the module counts only if it registers a callback.
+**Limit.** A rescore by definition keeps the first scan's answers from DNS, statistics and rspamd.com. A
+file outside those directories that is loaded before the module counts only if it registers a callback.
 
 **Cost.** With `force_actions`, a rescore scans every email. Mail that the earlier module recorded is scanned.
 

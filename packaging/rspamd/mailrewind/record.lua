@@ -169,7 +169,8 @@ end
 -- With other weights or composites, a check that reads the result can have another effect, and a rescore runs no check.
 local function check_result_read(task, needs_composites)
   local recording = task:cache_get(RECORDING_CACHE_KEY)
-  if recording and not (recording.has_other_effects or recording.is_result_final or recording.is_finished)
+  if recording and not (recording.has_other_effects or recording.is_finished)
+      and (not recording.is_result_final or sources.may_change_header())
       and (recording.has_run_filters or not needs_composites) and sources.may_act_on_score() then
     recording.has_other_effects = true
   end

@@ -1,6 +1,6 @@
--- Identifies what decides which symbols an email gets, apart from DNS, statistics and the maps of rspamd.com.
+-- Identifies what decides which symbols an email gets, apart from DNS, statistics and public maps.
 --
--- luacheck: read globals rspamd_config rspamd_version
+-- luacheck: read globals rspamd_config rspamd_paths rspamd_version
 
 local rspamd_hash = require 'rspamd_cryptobox_hash'
 local rspamd_util = require 'rspamd_util'
@@ -9,6 +9,10 @@ local sources = require 'mailrewind.sources'
 
 local DIGEST_BYTES = 8
 local CACHE_SECONDS = 1
+local MAP_NAME_LENGTH = 40
+
+-- The maps of the stock configuration change daily, so with them nearly no email could be rescored.
+local PUBLIC_MAP_DOMAINS = { 'openphish.com', 'phishtank.com', 'rspamd.com' }
 
 local function create_set(values)
   local set = {}
@@ -47,13 +51,14 @@ end
 
 local files_by_path = {}
 
--- Returns the empty string for a missing file.
-local function hash_file(path)
+-- Returns the empty string for a missing file, and if `select_bytes`, which gets the file's content, returns nil.
+local function hash_file(path, select_bytes)
   local _, status = rspamd_util.stat(path)
   local version = status and status.mtime .. ' ' .. status.size or ''
   if not files_by_path[path] or files_by_path[path].version ~= version then
     local file = io.open(path, 'rb')
-    files_by_path[path] = { version = version, hash = file and rspamd_hash.create(file:read('*a') or ''):hex() or '' }
+    local bytes = file and (select_bytes or tostring)(file:read('*a') or '')
+    files_by_path[path] = { version = version, hash = bytes and rspamd_hash.create(bytes):hex() or '' }
     if file then
       file:close()
     end
@@ -77,14 +82,41 @@ local function hash_loaded_rules()
   return hash_lines(lines)
 end
 
--- rspamd loads a changed file later, and its own digest covers neither every kind of map nor only the local sources.
--- The maps of rspamd.com change daily, so with them nearly no email could be rescored.
+-- rspamd's copy of a downloaded map begins with a magic string and the little-endian offset of the map's bytes.
+local function remove_cache_header(content)
+  local low_byte, high_byte = content:match('^rmcd2000(.)(.)%z%z%z%z%z%z')
+  return low_byte and content:sub(low_byte:byte() + 256 * high_byte:byte() + 1)
+end
+
+-- Without a readable copy the result is random, so that every email is scanned.
+local function hash_downloaded_map(uri)
+  local directory = (rspamd_config:get_all_opt('options') or {}).maps_cache_dir or rspamd_paths.DBDIR
+  local name = rspamd_hash.create(uri):hex():sub(1, MAP_NAME_LENGTH)
+  local hash = hash_file(directory .. '/' .. name .. '.map', remove_cache_header)
+  return hash ~= '' and hash or rspamd_util.random_hex(2 * DIGEST_BYTES)
+end
+
+local function is_public_map(uri)
+  for _, domain in ipairs(PUBLIC_MAP_DOMAINS) do
+    if ('.' .. (uri:match('https?://([^/:]*)') or '')):sub(-#domain - 1) == '.' .. domain then
+      return true
+    end
+  end
+  return false
+end
+
+-- rspamd loads a changed file later, and its own digest omits a map's values and some kinds of map.
 local function describe_map(map)
   local parts, has_public_source = {}, false
   for _, uri in ipairs({ map:get_uri() }) do
     local path = uri:match('file://(/.*)') or uri:match('^/.*')
-    parts[#parts + 1] = path and path .. '=' .. hash_file(path) or nil
-    has_public_source = has_public_source or uri:find('https?://[^/]*%.rspamd%.com/') ~= nil
+    if path then
+      parts[#parts + 1] = path .. '=' .. hash_file(path)
+    elseif is_public_map(uri) then
+      has_public_source = true
+    elseif uri:find('https?://') then
+      parts[#parts + 1] = hash_downloaded_map(uri)
+    end
   end
   return table.concat(parts, ' ') .. (has_public_source and '' or ' ' .. map:get_data_digest())
 end

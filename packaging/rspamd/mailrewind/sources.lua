@@ -72,6 +72,24 @@ local function collect_rule_files()
   return is_listed_by_path
 end
 
+local has_header_rule = false
+
+configuration.add_on_load(function()
+  for path in pairs(collect_rule_files()) do
+    local file = not is_stock_file(path) and not has_prefix('@' .. path, OWN_SOURCE_PREFIX) and io.open(path, 'rb')
+    if file then
+      local text = file:read('*a') or ''
+      has_header_rule = has_header_rule or text:find('milter_reply') ~= nil or text:find('modify_header') ~= nil
+      file:close()
+    end
+  end
+end)
+
+-- Returns whether the site's code can change header fields, which is the only effect that a final result can have.
+local function may_change_header()
+  return has_header_rule
+end
+
 local function ignores_score(source)
   for _, pattern in ipairs(SCORE_DEPENDENT_PATTERNS) do
     if source:find(pattern) then
@@ -97,4 +115,8 @@ local function may_act_on_score()
   end
 end
 
-return { collect_rule_files = collect_rule_files, may_act_on_score = may_act_on_score }
+return {
+  collect_rule_files = collect_rule_files,
+  may_act_on_score = may_act_on_score,
+  may_change_header = may_change_header,
+}

@@ -34,7 +34,7 @@ final class FilterResults {
     }
 
     /** Serialized, a result has a known size. */
-    private record Entry(ByteString result, InputKey inputs, long expiryNanos) {
+    private record Entry(ByteString result, InputKey inputs, long expiryNanos, boolean requiresEqualInputs) {
         long getSizeBytes() {
             return (long) ENTRY_OVERHEAD_BYTES + result.size();
         }
@@ -53,7 +53,7 @@ final class FilterResults {
     synchronized @Nullable MailboxCommand findResult(DeliveryKey key) {
         Entry entry = entriesByKey.get(key);
         try {
-            return entry == null || System.nanoTime() - entry.expiryNanos() > 0
+            return entry == null || entry.requiresEqualInputs() || System.nanoTime() - entry.expiryNanos() > 0
                     ? null
                     : MailboxCommand.parseFrom(entry.result());
         } catch (InvalidProtocolBufferException e) {
@@ -73,8 +73,14 @@ final class FilterResults {
         }
         Entry entry = Objects.requireNonNull(entriesByKey.get(earlierKey));
         removeResult(earlierKey);
-        putEntry(key, entry);
+        putEntry(key, new Entry(entry.result(), entry.inputs(), entry.expiryNanos(), false));
         return findResult(key);
+    }
+
+    /** Hides the result from {@link #findResult} until {@link #transferResult} has matched it. */
+    synchronized void requireEqualInputs(DeliveryKey key) {
+        entriesByKey.computeIfPresent(
+                key, (_, entry) -> new Entry(entry.result(), entry.inputs(), entry.expiryNanos(), true));
     }
 
     /** Stores a result that only {@code key} finds, unless that has one. */
@@ -88,7 +94,10 @@ final class FilterResults {
         putEntry(
                 key,
                 new Entry(
-                        result.toByteString(), new InputKey(key, inputDigest), System.nanoTime() + LIFETIME.toNanos()));
+                        result.toByteString(),
+                        new InputKey(key, inputDigest),
+                        System.nanoTime() + LIFETIME.toNanos(),
+                        false));
     }
 
     /** Evicts the oldest results, first those of the same mailbox if it exceeds its share. */

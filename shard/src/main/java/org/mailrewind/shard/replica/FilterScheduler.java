@@ -217,6 +217,11 @@ public final class FilterScheduler implements AutoCloseable {
         return result;
     }
 
+    /** From now on only {@link #reuseOrComputeResult} finds the result. */
+    public void requireEqualInputs(DeliveryKey key) {
+        results.requireEqualInputs(key);
+    }
+
     /** Call it if the result is outdated. That of a stored email stays, because an SMTP client repeats a transaction for all recipients. */
     public void removeResult(DeliveryKey key) {
         results.removeResult(key);

@@ -15,7 +15,9 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.OverloadedException;
+import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.raft.RaftException;
+import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.filter.StepAllowance;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
@@ -74,16 +76,13 @@ final class EmailIntake {
                     if (key != null && key.level() != replica.getFeatureLevel()) {
                         throw new OverloadedException("the feature level rose while the email was filtered");
                     }
-                    // A repeat of a discarded email is filtered again, and its verdict can depend on the time.
-                    if (key != null && command.getMailbox().getVerdict().getTargetsCount() == 0) {
-                        resources.filterScheduler.removeResult(key);
+                    if (key != null) {
+                        restrictResult(key, command.getMailbox());
                     }
                     return replica.getProposer().submit(command, Proposer.Priority.WRITE, id);
                 })
                 .thenCompose(result -> {
-                    // The same bytes of an anonymous email may be a new email at once.
-                    if (key != null
-                            && (result instanceof Retry || request.getDeliver().getAnonymous())) {
+                    if (key != null && result instanceof Retry) {
                         resources.filterScheduler.removeResult(key);
                     }
                     if (result instanceof MailboxResponse response) {
@@ -102,6 +101,25 @@ final class EmailIntake {
                                     nextNumber -> runAttempt(id, request, deadline, nextNumber),
                                     result == Retry.FILTER_SUPERSEDED ? Runnable::run : RETRY_DELAY);
                 });
+    }
+
+    /**
+     * An SMTP client repeats a transaction for all recipients, so the result in {@code command} stays if it can. But a repeat of an email
+     * without a message is filtered again, and the same bytes of an anonymous email may be a new email. Those must have the same
+     * trace fields, if a filter reads them, and must not be discarded or filed as of an earlier time.
+     */
+    private void restrictResult(FilterScheduler.DeliveryKey key, MailboxCommand command) {
+        boolean isAnonymous = command.getRequest().getDeliver().getAnonymous();
+        if (!isAnonymous && command.getVerdict().getTargetsCount() > 0) {
+            return;
+        }
+        UserFilterRun run = command.getUserFilter();
+        if (run.getTimeMs() != 0
+                && (isAnonymous || run.getActionsList().stream().noneMatch(OutgoingActions::replacesCopy))) {
+            resources.filterScheduler.removeResult(key);
+        } else {
+            resources.filterScheduler.requireEqualInputs(key);
+        }
     }
 
     /** A refusal would claim that no attempt of the request has applied, and the front-end's own bytes may be intact. */

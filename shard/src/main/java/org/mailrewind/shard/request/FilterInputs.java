@@ -21,7 +21,7 @@ import org.mailrewind.sieve.SieveScript;
 final class FilterInputs {
     /** The first two decide how the body is decoded. The others keep a new email from getting the time of an earlier one's run. */
     private static final List<String> ALWAYS_INCLUDED_FIELDS =
-            List.of("Content-Type", "Content-Transfer-Encoding", "Message-ID", "Subject");
+            List.of("Content-Type", "Content-Transfer-Encoding", "Message-ID", "Subject", "Date");
 
     private final MessageDigest digest = Sha256.createDigest();
     private final SieveScript siteScript;

@@ -18,6 +18,7 @@ final class FilterInputsTest {
             Message-ID: <1@example.org>
             Content-Type: text/plain
             Subject: invoice
+            Date: noon
 
             body
             """;
@@ -28,13 +29,14 @@ final class FilterInputsTest {
             exists "dkim-signature"    | first       | second     | false
             exists "${name}"           | first       | second     | false
             size :over 1K              | first       | second     | true
-            size :over 150             | first       | 1234567890 | false
+            size :over 161             | first       | 1234567890 | false
             true                       | from origin | from proxy | true
             exists "Received"          | from origin | from proxy | false
             exists "Received"          | Monday      | Friday     | true
             true                       | <1@         | <2@        | false
             true                       | plain       | html       | false
             true                       | invoice     | receipt    | false
+            true                       | noon        | midnight   | false
             true                       | body        | text       | false
             """)
     void digestCoversWhatTheFilterReads(String test, String oldText, String newText, boolean isEqual)

@@ -175,6 +175,17 @@ class UserFilterLimitTest extends UserFilterFixture {
         assertThat(readLastRun().getTimeMs()).isGreaterThan(firstRunTimeMs);
     }
 
+    @Test
+    void repeatOfAForwardedEmailGetsTheResultOfItsLongRun() {
+        putScript("main", "require \"date\";" + createSlowRules(40) + FORWARD);
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("a");
+        long firstRunTimeMs = readLastRun().getTimeMs();
+        deliverWithRetries("a");
+
+        assertThat(readLastRun().getTimeMs()).isEqualTo(firstRunTimeMs).isPositive();
+    }
+
     private void deliverSignedEmail(String signature) {
         MailboxRequest.Builder request = Requests.deliver(signature);
         request.getDeliverBuilder().setContent(createContent("signed", "DKIM-Signature: " + signature));
