@@ -34,7 +34,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.create_mailboxes([ADDRESS])
         # Random bytes are stored uncompressed.
         lines = [os.urandom(900).translate(bytes.maketrans(b"\x00\r\n", b"xyz")) for _ in range(25)]
-        with cluster.open_session(ADDRESS) as session:
+        with cluster.open_session(ADDRESS, login_timeout=30) as session:
             session.append("INBOX", None, None, b"Subject: first\r\n\r\n" + b"\r\n".join(lines) + b"\r\n")
         needle = lines[20][:40]
         for number in (1, 2, 3):
@@ -49,7 +49,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                     file.write(bytes(left ^ right for left, right in zip(needle, CRC32C_POLYNOMIAL)))
             cluster.start_node(number)
         wait_until(lambda: append_intact_email(cluster), 60, "an APPEND after the restart")
-        with cluster.open_session(ADDRESS) as session:
+        with cluster.open_session(ADDRESS, login_timeout=30) as session:
             session.select("INBOX", readonly=True)
             result, data = session.fetch("1:2", "(BODY.PEEK[])")
             responses = data if result == "OK" else session.response("FETCH")[1]

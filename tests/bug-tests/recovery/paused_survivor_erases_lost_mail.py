@@ -82,7 +82,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         process_id = cluster.processes[f"storage{survivor}"].pid
         others = [number for number in (1, 2, 3) if number != survivor]
         with contextlib.ExitStack() as stack:
-            sessions = [stack.enter_context(cluster.open_session(ADDRESS)) for _ in range(10)]
+            sessions = [stack.enter_context(cluster.open_session(ADDRESS, login_timeout=30)) for _ in range(10)]
             for index in range(300):
                 sessions[index % 10].create(f"Earlier{index}")
             if arguments.control:
@@ -106,7 +106,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
                 subprocess.run(["nft", "delete", "table", "inet", "peers"], check=True)
         cluster.force_recovery(survivor)
         cluster.read_inbox(ADDRESS)
-        with cluster.open_session(ADDRESS) as session:
+        with cluster.open_session(ADDRESS, login_timeout=30) as session:
             if not arguments.control and not any(b"Project" in line for line in session.list()[1]):
                 raise SetupError("the recovery has committed no write of the survivor")
         import_kept_mail(cluster, others)

@@ -21,7 +21,7 @@ from paused_survivor_erases_lost_mail import ADDRESS, import_kept_mail
 
 def fetch_emails(cluster: Cluster) -> list[str]:
     cluster.read_inbox(ADDRESS)
-    with cluster.open_session(ADDRESS) as session:
+    with cluster.open_session(ADDRESS, login_timeout=30) as session:
         session.select("INBOX", readonly=True)
         return [item[1].decode() for item in session.uid("FETCH", "1:*", "(BODY.PEEK[])")[1] if isinstance(item, tuple)]
 

@@ -72,7 +72,7 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
         wait_until(try_recovery, 60, "a leader", 3)
         cluster.read_inbox(ADDRESS)
-        with cluster.open_session(ADDRESS) as session:
+        with cluster.open_session(ADDRESS, login_timeout=30) as session:
             session.select("INBOX", readonly=True)
             _, data = session.uid("FETCH", "1:*", "(BODY.PEEK[])")
         contents = [item[1].decode() for item in data if isinstance(item, tuple)]
