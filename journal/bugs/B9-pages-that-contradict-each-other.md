@@ -61,3 +61,15 @@ until the page is left; only the status bar shows another operator's undo in eve
 clock samples; the tracked ids; the 1 MiB at which a cutover is staged; the package `rescan`.
 
 **Left:** `benchmarks.md`, `performance.md` and `serving-performance.md` had only the check of names. Only the generated references have a test that compares a whole page.
+
+## The contradictions in the manual of 0.4.0
+
+A model listed 15, and an independent tester (a model) 8 errors. Each was compared with today's pages, and the source where it is named. No cluster ran for this.
+
+| Result | Statements |
+| --- | --- |
+| The product had changed, so the stronger statement holds | A forced recovery repeats no forward. |
+| The page now names an intended exception | Refusals by an undo; slow writes while an undo is open (twice); a cancelled client's copy; outgoing mail in `changes.json`; a second notice after a lost commit; a fall of UIDVALIDITY; wrongly stored mail from before 0.4.0; cancelled imports; which repeats are stored once; one old disk |
+| The page now describes an open bug | Opened mail that is deleted by its old UID (read-returns). The changelog of 0.2.0 no longer says that a commit ends whatever users do (replay-family). |
+| Corrected | A link to rules versions; the upgrade steps for Postfix and rspamd; `operation list`; `JAVA_HOME`; Prometheus's targets; the two meanings of `--until`; the count of selected emails |
+| Corrected in `cluster status` | Lists of shards are labelled as ids. The upgrade's warning said that the rise waits for a commit, which `UpgradePlanner` does not. |

@@ -163,7 +163,8 @@ final class ClusterDiagnosis {
         }
         List<Integer> degradedShards = survey.listDegradedShards();
         if (!degradedShards.isEmpty()) {
-            addHealthProblem(degradedShards.size() + " shards have a replica that is down or catching up");
+            addHealthProblem((degradedShards.size() == 1 ? "1 shard has" : degradedShards.size() + " shards have")
+                    + " a replica that is down or catching up");
         }
     }
 
@@ -317,7 +318,7 @@ final class ClusterDiagnosis {
             }
         }
         String nextStep = obstacles.isEmpty()
-                ? "it finishes by itself once no undo is committing"
+                ? "it finishes by itself"
                 : "run the new release on, or remove: " + String.join(", ", obstacles);
         warnings.add("an upgrade is in progress, so the cluster stays at feature level " + level.getNumber()
                 + " and no undo can start; " + nextStep);

@@ -315,15 +315,19 @@ final class ClusterCommands extends BaseCommand {
     }
 
     private static String formatStatus(JsonNode status) {
+        // A single id would read as a count.
+        ObjectNode summary = status.deepCopy();
+        summary.set("leaderless_shard_ids", status.get("leaderless_shards"));
+        summary.set("degraded_shard_ids", status.get("degraded_shards"));
         return formatFields(
-                        status,
+                        summary,
                         "healthy",
                         "serving",
                         "shard_count",
                         "feature_level",
                         "coordinator_leader",
-                        "leaderless_shards",
-                        "degraded_shards",
+                        "leaderless_shard_ids",
+                        "degraded_shard_ids",
                         "outbox_entries",
                         "outbox_age_seconds")
                 + formatSection(
