@@ -11,6 +11,10 @@ const REPLACEMENTS = [
   [/`--domain`/g, "“Only these domains”"],
   [/`(undo replay )?--skip ADDRESS`/g, "“Skip…”"],
   [/`undo commit` retries/g, "“Retry” retries"],
+  [/, with `--id (u\d+)`,/g, ", after selecting $1 under “Open undos”,"],
+  [/`undo replay`/g, "“Replay”"],
+  [/`undo commit`/g, "“Commit…”"],
+  [/`undo abort`/g, "“Abort…”"],
   [/^rescan_if\b/g, "The rescan condition"],
 ];
 

@@ -122,7 +122,7 @@ export function listEvents({ filters, operations, snapshots, undos }) {
       description: describeUndoEffect(undo, undos),
       actor: `Opened by ${undo.actor}`,
       point: undo.to,
-      repair: { ...defaultRepair, revertUndos: [undo.id] },
+      repair: { ...defaultRepair, revertUndos: undo.in_force ? [undo.id] : [] },
     });
   }
   return events.sort((left, right) => right.timeMs - left.timeMs);

@@ -54,21 +54,30 @@ export function formatTime(time) {
 }
 
 /**
- * Turns a time as the console shows it into RFC 3339. Any other text stays as it is.
+ * Turns a time as the console shows it into RFC 3339. A date stands for its start. Any other text stays as it is.
  *
  * @param {string} text
  */
 export function addTimeZone(text) {
-  return text.trim().replace(/^(\d{4}-\d\d-\d\d)(?:T|\s+)(\d\d:\d\d(?::\d\d(?:\.\d+)?)?)$/, "$1T$2Z");
+  return text
+    .trim()
+    .replace(/^\d{4}-\d\d-\d\d$/, "$& 00:00:00")
+    .replace(/^(\d{4}-\d\d-\d\d)(?:T|\s+)(\d\d:\d\d(?::\d\d(?:\.\d+)?)?)$/, "$1T$2Z");
 }
 
 /**
- * Like {@link addTimeZone}, for the end of a range: a time without a fraction includes its whole second.
+ * Like {@link addTimeZone}, for the end of a range: a time without a fraction includes its whole second, and a date
+ * its whole day.
  *
  * @param {string} text
  */
 export function extendToEndOfSecond(text) {
-  return addTimeZone(text.trim().replace(/^(?!snapshot:).*?\d\d:\d\d:\d\d(?![.,]\d)/i, "$&.999"));
+  return addTimeZone(
+    text
+      .trim()
+      .replace(/^\d{4}-\d\d-\d\d$/, "$& 23:59:59")
+      .replace(/^(?!snapshot:).*?\d\d:\d\d:\d\d(?![.,]\d)/i, "$&.999"),
+  );
 }
 
 /** @param {{mailboxes: string[], domains: string[]}} scope */

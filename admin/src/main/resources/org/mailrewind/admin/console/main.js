@@ -7,7 +7,7 @@ import { formatError, renderBadge, renderField, renderForm, renderNotice } from 
 import { renderConnectionNotice } from "./connection.js";
 import { a, button, createRegion, div, h1, header, img, input, main, nav, p, setContents, span } from "./dom.js";
 import { synchronizeDraft } from "./draft.js";
-import { getOpenUndo, startPolling, state, watchState } from "./monitor.js";
+import { getOpenUndo, startConnectionPolling, startPolling, state, watchState } from "./monitor.js";
 import { renderOpenUndos } from "./open-undos.js";
 import { renderUndoBadge } from "./undo-status.js";
 import { renderAuditView } from "./view-audit.js";
@@ -186,7 +186,9 @@ function showConsole(identity, signal) {
     focusHeading();
   }
   addEventListener("hashchange", showRoute, { signal });
-  if (!isHelpdesk) {
+  if (isHelpdesk) {
+    startConnectionPolling(signal);
+  } else {
     watchState(signal, synchronizeDraft);
     startPolling(signal);
   }

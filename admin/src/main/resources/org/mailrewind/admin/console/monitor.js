@@ -78,14 +78,23 @@ export function revealCommittedUndo() {
   publishChange();
 }
 
-/** @returns {Promise<Undo | null>} */
-async function fetchCommittedUndo() {
+/** @returns {Promise<Undo[]>} */
+async function fetchUndos() {
   /** @type {{undos: Undo[]}} */
   const { undos } = await getJson("/undos");
+  return undos;
+}
+
+/**
+ * @param {Undo[]} undos
+ * @returns {Promise<Undo | null>}
+ */
+async function fetchCommittedUndo(undos) {
   const id = undos.findLast((undo) => undo.state === "committed")?.id;
   return id === undefined ? null : getJson("/undo", { id });
 }
 
+/** @returns {Promise<void>} */
 async function refreshUndo() {
   const expectedActionCount = actionCount;
   const selection = sessionStorage.getItem(SELECTION_KEY);
@@ -96,7 +105,19 @@ async function refreshUndo() {
     }
     throw error;
   });
-  const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo() : null;
+  const finishedAt = undo.state === "aborted" || undo.state === "committed" ? undo.finished_at : null;
+  const undos = undo.state === "aborted" || (finishedAt && selection === undo.id) ? await fetchUndos() : [];
+  // A selection holds against the undos that were open beside it, but not against those that follow its end.
+  if (
+    finishedAt &&
+    selection === undo.id &&
+    actionCount === expectedActionCount &&
+    undos.some((later) => Date.parse(later.started_at) > Date.parse(finishedAt))
+  ) {
+    sessionStorage.removeItem(SELECTION_KEY);
+    return refreshUndo();
+  }
+  const committedUndo = undo.state === "aborted" ? await fetchCommittedUndo(undos) : null;
   if (actionCount === expectedActionCount) {
     state.undo = undo.id === null || selection === NEW_UNDO ? null : undo;
     state.committedUndo = committedUndo;
@@ -175,6 +196,15 @@ async function pollResource(name, refresh, intervalMs, signal) {
 export function startPolling(signal) {
   void pollResource("undo", refreshUndo, UNDO_INTERVAL_MS, signal);
   void pollResource("cluster", refreshCluster, CLUSTER_INTERVAL_MS, signal);
+}
+
+/**
+ * For a helpdesk token, which can read neither the cluster nor an undo.
+ *
+ * @param {AbortSignal} signal
+ */
+export function startConnectionPolling(signal) {
+  void pollResource("cluster", () => getJson("/identity", {}, CLUSTER_TIMEOUT_MS), CLUSTER_INTERVAL_MS, signal);
 }
 
 /**

@@ -57,6 +57,7 @@ async function commitUndo(undo) {
       strong({}, formatQuantity(undo.changes, "message change")),
       " in ",
       strong({}, formatQuantity(undo.mailboxes_changed, "mailbox", "mailboxes")),
+      undo.awaits_rest && ". This commits all other mailboxes of the scope, which those figures omit",
       ". Mail and user actions since the preview are replayed too.",
     ),
     renderPreviewWarning(undo),
@@ -73,10 +74,14 @@ async function commitUndo(undo) {
   }
 }
 
+/** @type {{undoId: string, names: string, percent: string} | null} the input of a stage that was refused */
+let refusedStage = null;
+
 /** @param {Undo} undo */
 async function commitStage(undo) {
-  const names = createTextInput({ name: "stage" });
-  const percent = createTextInput({ name: "percent", inputmode: "numeric" });
+  const previous = refusedStage?.undoId === undo.id ? refusedStage : null;
+  const names = createTextInput({ name: "stage", value: previous?.names ?? "" });
+  const percent = createTextInput({ name: "percent", inputmode: "numeric", value: previous?.percent ?? "" });
   const description = [
     isRevisedElsewhere(undo) && renderNotice("warning", describeRevision(undo)),
     hasDifferentDraft(undo) && renderNotice("warning", DIFFERENT_DRAFT_TEXT),
@@ -92,6 +97,7 @@ async function commitStage(undo) {
     renderNotice("warning", "A stage cannot be aborted, and the repair cannot be revised afterwards."),
   ];
   if (await requestConfirmation(`Commit a stage of undo ${undo.id}?`, description, "Commit stage", "primary")) {
+    refusedStage = { undoId: undo.id, names: names.value, percent: percent.value };
     const list = names.value.split(/[\s,]+/).filter(Boolean);
     const percentText = percent.value.trim();
     if (!/^\d*$/.test(percentText)) {
@@ -106,6 +112,7 @@ async function commitStage(undo) {
         percent: percentText === "" ? undefined : Number(percentText),
       },
     });
+    refusedStage = null;
   }
 }
 

@@ -229,7 +229,7 @@ class DeliveriesView {
     }
     /** @param {ClusterEvent} event */
     const renderSelectButton = (event) => {
-      const text = event.kind === "undo" ? "Revert" : "Rewind to here";
+      const text = event.repair.revertUndos?.length ? "Revert" : "Rewind to here";
       const selectEvent = () => {
         this.#selectPoint(event);
         this.#pointInput.focus();

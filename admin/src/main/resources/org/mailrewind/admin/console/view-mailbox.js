@@ -2,7 +2,7 @@
 
 /** @import { Content } from "./dom.js" */
 /** @import { DeletedMail, Operation, Verb, ViewContext } from "./types.js" */
-import { getJson, postJson } from "./api.js";
+import { ApiError, getJson, postJson } from "./api.js";
 import {
   createLoader,
   createTextInput,
@@ -35,17 +35,37 @@ const CRITERIA = [
 /** @typedef {{folder: string, since: string}} MailSelection */
 /** @typedef {{folder?: string, since?: string, into?: string}} RestoreRequest */
 
+/**
+ * Returns the mailbox that receives the mail of `address`, which may be an alias or have a +tag.
+ *
+ * @param {string} address
+ * @returns {Promise<{address: string, deleted: boolean}>}
+ */
+async function resolveMailbox(address) {
+  /** @type {{alias_of: string | null, deleted: boolean}} */
+  let account;
+  try {
+    account = await getJson(`/mailboxes/${encodeURIComponent(address)}`);
+  } catch (error) {
+    const untagged = address.replace(/\+[^@]*@/, "@");
+    if (untagged === address || !(error instanceof ApiError && error.status === 404)) {
+      throw error;
+    }
+    return resolveMailbox(untagged);
+  }
+  return account.alias_of === null ? { address, deleted: account.deleted } : resolveMailbox(account.alias_of);
+}
+
+/** @param {string} name the whole name wraps, because deleted folders can differ only at its end */
+function renderWholeFolder(name) {
+  return span("folder whole", name);
+}
+
 /** @param {string} path */
 async function loadFolders(path) {
-  /** @type {{folders: {name: string, message_count: number, unseen_count: number}[], alias_of: string | null, deleted: boolean}} */
+  /** @type {{folders?: {name: string, message_count: number, unseen_count: number}[]}} */
   const mailbox = await getJson(path);
-  if (mailbox.alias_of !== null || mailbox.deleted) {
-    return renderNotice(
-      "warning",
-      mailbox.deleted ? "This mailbox is deleted." : `This is an alias of ${mailbox.alias_of}.`,
-    );
-  }
-  return renderTable(mailbox.folders, [
+  return renderTable(mailbox.folders ?? [], [
     ["Folder", (folder) => renderFolder(folder.name)],
     ["Messages", (folder) => formatCount(folder.message_count), "number"],
     ["Unread", (folder) => formatCount(folder.unseen_count), "number"],
@@ -91,15 +111,20 @@ async function restoreMail(path, request) {
   if (preview.quota_error !== null) {
     throw new Error(preview.quota_error);
   }
+  const deletedFolderCount = preview.folders.filter(({ deleted }) => deleted).length;
   const description = p(
     {},
     `This adds ${formatQuantity(preview.message_count, "message")}`,
-    request.folder && [" from ", renderFolder(request.folder)],
+    request.folder && [" from ", renderWholeFolder(request.folder)],
     " to ",
-    request.into ? renderFolder(request.into) : "the folders that they left",
+    request.into ? renderWholeFolder(request.into) : "the folders that they left",
     " in the mailbox ",
     span("user-text", preview.mailbox),
     ". It removes nothing.",
+    deletedFolderCount > 0 &&
+      (request.into
+        ? ` It does not recreate the ${formatQuantity(deletedFolderCount, "deleted folder")}; leave “Restore into” empty for that.`
+        : ` It recreates ${formatQuantity(deletedFolderCount, "deleted folder")}.`),
     preview.existing_count > 0 &&
       ` It omits ${formatQuantity(preview.existing_count, "removed email")} that the mailbox still has.`,
   );
@@ -114,7 +139,7 @@ async function restoreMail(path, request) {
   if (operation.error !== null) {
     throw new Error(`The restore ${operation.operation_id} has stopped: ${operation.error}`);
   }
-  return operation;
+  return { ...operation, folderCount: request.into ? 0 : deletedFolderCount };
 }
 
 /**
@@ -138,7 +163,7 @@ function renderDeletedMail(listing, selection, renderRestoreButton, destinationI
     renderTable(listing.folders, [
       [
         "Folder",
-        (folder) => span("row", renderFolder(folder.name), folder.deleted && renderBadge("warning", "deleted")),
+        (folder) => span("row", renderWholeFolder(folder.name), folder.deleted && renderBadge("warning", "deleted")),
       ],
       ["Messages", (folder) => formatCount(folder.message_count), "number"],
       ["Last removal", (folder) => formatTime(folder.time), "nowrap"],
@@ -180,7 +205,7 @@ function renderMailbox(address, selection, readOnly) {
           output,
           renderNotice(
             "success",
-            `Restored ${formatQuantity(operation.messages_restored, "message")} as operation ${operation.operation_id}.`,
+            `Restored ${formatQuantity(operation.messages_restored, "message")}${operation.folderCount > 0 ? ` and ${formatQuantity(operation.folderCount, "folder")}` : ""} as operation ${operation.operation_id}.`,
           ),
         );
         loadCards();
@@ -213,7 +238,16 @@ export function renderMailboxView({ parameters, readOnly, isHelpdesk }) {
   function showMailbox() {
     const [address, folder, since] = inputs.map(({ value }) => value.trim());
     history.replaceState(null, "", `#mailbox?${new URLSearchParams({ address, folder, since })}`);
-    setContents(results, renderMailbox(address, { folder, since: addTimeZone(since) }, readOnly && !isHelpdesk));
+    const loader = createLoader();
+    setContents(results, loader.element);
+    void loader.load(async () => {
+      const mailbox = await resolveMailbox(address);
+      return [
+        mailbox.address !== address && renderNotice("info", `The mail of ${address} goes to ${mailbox.address}.`),
+        mailbox.deleted && renderNotice("warning", "This mailbox is deleted."),
+        renderMailbox(mailbox.address, { folder, since: addTimeZone(since) }, readOnly && !isHelpdesk),
+      ];
+    });
   }
   if (parameters.get("address")) {
     showMailbox();

@@ -15,6 +15,9 @@ import {
 } from "./components.js";
 import { button, details, div, p, pre, setContents, summary, textarea } from "./dom.js";
 
+/** @type {Map<string | null, string[]>} by scope, the values of a form with unsaved edits */
+const unsavedValuesByScope = new Map();
+
 /** @param {Record<string, string>} query */
 export async function renderNoticePreview(query) {
   /** @type {NoticePreview} */
@@ -30,7 +33,8 @@ function renderScopeChoice({ wordings }) {
     "aria-label": "Domain",
     placeholder: "example.org",
   });
-  const openDomain = () => (location.hash = `notice?${new URLSearchParams({ domain: domain.value.trim() })}`);
+  const openDomain = () =>
+    (location.hash = `notice?${new URLSearchParams({ domain: domain.value.trim().replace(/\.$/, "") })}`);
   return div(
     "row",
     wordings.map(({ scope, name }) =>
@@ -59,6 +63,17 @@ function renderWordingForm(settings, scope, readOnly, onSaved) {
     textarea({ name: phrase, rows: 1, placeholder }, wording?.phrases[phrase]),
   );
   const options = { readOnly, variant: "primary", errorOutput: div("stack") };
+  const controls = [sender, subject, text, ...phrases];
+  const unsavedValues = unsavedValuesByScope.get(name);
+  controls.forEach((control, index) => {
+    control.value = unsavedValues?.[index] ?? control.value;
+    control.addEventListener("input", () =>
+      unsavedValuesByScope.set(
+        name,
+        controls.map(({ value }) => value),
+      ),
+    );
+  });
 
   async function saveWording() {
     const query = Object.entries({ ...scope, replace: "true" }).filter(([, value]) => value !== "");
@@ -68,12 +83,14 @@ function renderWordingForm(settings, scope, readOnly, onSaved) {
       text: text.value.trim() || null,
       phrases: Object.fromEntries(phrases.map((phrase) => [phrase.name, phrase.value.trim() || null])),
     });
+    unsavedValuesByScope.delete(name);
     await onSaved();
   }
   return renderCard(
     `Wording for ${name ?? "the cluster"}`,
     renderActionButton("Save", options, saveWording),
     options.errorOutput,
+    unsavedValues && renderNotice("warning", "The form has your earlier edits, which are not saved."),
     renderField("Sender", sender, "Such as Help desk <help@example.org>"),
     renderField("Subject", subject),
     renderField("Text", text),

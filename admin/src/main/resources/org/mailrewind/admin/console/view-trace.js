@@ -15,7 +15,7 @@ import {
   renderSubject,
 } from "./components.js";
 import { button, dd, details, div, dl, dt, p, span, summary } from "./dom.js";
-import { addTimeZone, formatQuantity, formatTime } from "./format.js";
+import { addTimeZone, extendToEndOfSecond, formatQuantity, formatTime } from "./format.js";
 import { renderVerbs } from "./verbs.js";
 
 const CRITERIA = [
@@ -73,7 +73,7 @@ async function searchMessages(query) {
   const { messages, truncated } = await getJson("/trace", {
     ...query,
     since: addTimeZone(query.since ?? ""),
-    until: addTimeZone(query.until ?? ""),
+    until: extendToEndOfSecond(query.until ?? ""),
   });
   if (messages.length === 0) {
     return renderEmptyState(

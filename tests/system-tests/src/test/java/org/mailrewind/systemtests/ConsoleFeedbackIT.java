@@ -65,6 +65,14 @@ class ConsoleFeedbackIT {
         browser.waitForText(".notice", "It is for another scope");
         assertThat(browser.listTexts("button")).doesNotContain("Restore my draft");
         CLUSTER.run("undo", "abort", "--id", ids.getLast());
+
+        // The tab's selection ends with the next undo.
+        String laterId = CLUSTER.run("undo", "run", "--to", point, "--mailbox", CLUSTER.takeUnusedMailbox(), "--yes")
+                .get("id")
+                .asText();
+        browser.clickElement("nav a", "Commit");
+        browser.waitForText(".notice", "Undo " + laterId + " is committed");
+        assertThat(browser.listTexts("main")).noneMatch(text -> text.contains("aborted"));
     }
 
     private void showRepair(String undoId) {
@@ -330,6 +338,14 @@ class ConsoleFeedbackIT {
     void savedNoticeIsConfirmed() throws Exception {
         signIn(CLUSTER);
         browser.showView("Notice");
+        browser.replaceValue("subject", "Unsaved");
+        browser.replaceValue("domain", "example.org.", Keys.ENTER);
+        browser.waitForText("main", "Wording for example.org");
+        assertThat(browser.getDriver().getCurrentUrl()).endsWith("domain=example.org");
+        browser.getDriver().navigate().back();
+        browser.waitForText(".notice", "The form has your earlier edits");
+        assertThat(browser.getValue("subject")).isEqualTo("Unsaved");
+        browser.replaceValue("subject", Keys.DELETE);
 
         browser.clickElement("button", "Save");
 

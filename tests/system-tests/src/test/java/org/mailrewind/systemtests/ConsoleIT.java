@@ -223,6 +223,12 @@ class ConsoleIT {
         browser.clickElement("a", "Continue to commit");
         browser.clickElement("button", "Stage…");
         browser.replaceValue("stage", addresses.getFirst());
+        browser.replaceValue("percent", "half");
+        browser.clickElement("dialog button", "Commit stage");
+        browser.waitForText(".notice", "must be a whole number");
+        browser.clickElement("button", "Stage…");
+        assertThat(browser.getValue("stage")).isEqualTo(addresses.getFirst());
+        browser.replaceValue("percent", Keys.DELETE);
         browser.clickElement("dialog button", "Commit stage");
         browser.waitForText(".notice", "The stages are cut over");
         String stagedId = getUndo().required("id").asText();

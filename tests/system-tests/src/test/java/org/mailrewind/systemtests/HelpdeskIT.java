@@ -156,14 +156,14 @@ class HelpdeskIT {
             browser.saveScreenshot("mailbox");
             browser.replaceValue("address", "other-" + address);
             assertThat(browser.listTexts("button")).doesNotContain("Restore folder", "Restore all");
-            browser.replaceValue("address", address, Keys.ENTER);
+            browser.replaceValue("address", address.replace("@", "+tag@"), Keys.ENTER);
             browser.clickElement("button", "Restore folder");
             browser.waitForText("dialog", "in the mailbox " + address);
             CLUSTER.deliver(address, "removed after the dry run");
             runImap(address, "CREATE Projects/Later", "SELECT INBOX", "MOVE 1 Projects/Later", "DELETE Projects/Later");
             browser.clickElement("dialog button", "Restore");
 
-            browser.waitForText("[role='status']", "Restored 1 message");
+            browser.waitForText("[role='status']", "Restored 1 message and 1 folder");
             browser.waitForText("[aria-label='Folders']", "Projects");
             browser.waitForText("[aria-label='Deleted mail']", "removed after the dry run");
             assertThat(browser.drainErrors()).isEmpty();
