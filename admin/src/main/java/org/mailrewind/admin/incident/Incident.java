@@ -2,6 +2,7 @@ package org.mailrewind.admin.incident;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.admin.incident.ShareSeries.Window;
 import org.mailrewind.model.ActivityKind;
 
 /**
@@ -29,6 +31,14 @@ public record Incident(
 
     /** Users correct a verdict when they next read their mail. */
     private static final long MAX_CORRECTION_DELAY_MS = Duration.ofDays(1).toMillis();
+
+    /** A longer fault fills a window of its own, and is found by itself. */
+    private static final long MAX_HIDDEN_FAULT_MS = Duration.ofMinutes(75).toMillis();
+
+    /** An adjacent version takes one comparison, which chance passes once in 250 times. */
+    private static final double MIN_ADJACENT_DEVIANCE = 7;
+
+    private static final double MIN_ADJACENT_LOG_ODDS_RATIO = Math.log(2);
 
     /** Returns the incidents newest first. {@code previousDay} has the same domains as {@code activity}. */
     public static List<Incident> findIncidents(Activity activity, Activity previousDay, List<Cause.Filter> filters) {
@@ -51,7 +61,8 @@ public record Incident(
                 .filter(entry -> !entry.getValue().isEmpty())
                 .map(entry -> new Incident(entry.getKey(), entry.getValue(), null, null)
                         .findFirstSuspect(filters)
-                        .findCorrection(activity.timeline, filters))
+                        .findCorrection(activity.timeline, filters)
+                        .includeWeakerVersions(activity, filters))
                 .sorted(Comparator.comparingLong(
                                 (Incident incident) -> incident.cause().timeMs())
                         .reversed())
@@ -94,6 +105,54 @@ public record Incident(
                 .max(Comparator.comparingLong(Cause.Filter::timeMs))
                 .map(filter -> new Incident(cause, changes, firstSuspect, filter))
                 .orElse(this);
+    }
+
+    /** A strong fault hides a weaker one of an adjacent version, such as a partial correction. */
+    private Incident includeWeakerVersions(Activity activity, List<Cause.Filter> filters) {
+        if (firstSuspect == null) {
+            return this;
+        }
+        List<Cause.Filter> versions = filters.stream()
+                .sorted(Comparator.comparingLong(Cause.Filter::version))
+                .toList();
+        int firstIndex = versions.indexOf(firstSuspect);
+        while (firstIndex > 0
+                && versions.get(firstIndex).timeMs()
+                                - versions.get(firstIndex - 1).timeMs()
+                        <= MAX_HIDDEN_FAULT_MS
+                && showsFault(
+                        activity,
+                        versions,
+                        firstIndex - 1,
+                        versions.get(firstIndex - 1).timeMs())) {
+            firstIndex--;
+        }
+        Cause.Filter first = versions.get(firstIndex);
+        int correctionIndex = correctingFilter == null ? versions.size() : versions.indexOf(correctingFilter);
+        while (correctionIndex < versions.size() && showsFault(activity, versions, correctionIndex, first.timeMs())) {
+            correctionIndex++;
+        }
+        return new Incident(
+                cause, changes, first, correctionIndex < versions.size() ? versions.get(correctionIndex) : null);
+    }
+
+    /** Returns whether a share under version {@code index} differs, in the direction of its change, from that before {@code baselineEndMs}. */
+    private boolean showsFault(Activity activity, List<Cause.Filter> versions, int index, long baselineEndMs) {
+        long startMs = versions.get(index).timeMs();
+        long endMs = Math.min(
+                startMs + MAX_HIDDEN_FAULT_MS,
+                index + 1 < versions.size() ? versions.get(index + 1).timeMs() : Long.MAX_VALUE);
+        return changes.stream()
+                .filter(Incident::isVerdictChange)
+                .map(Change.Share.class::cast)
+                .anyMatch(change -> {
+                    ShareSeries series = new ShareSeries(activity, change.domain(), change.kind(), new BitSet());
+                    Window own = series.getWindowWithin(startMs, endMs);
+                    Window baseline = series.getWindowWithin(baselineEndMs - MAX_HIDDEN_FAULT_MS, baselineEndMs);
+                    return Math.signum(change.after() - change.before()) * (own.getLogOdds() - baseline.getLogOdds())
+                                    >= MIN_ADJACENT_LOG_ODDS_RATIO
+                            && own.computeDeviance(baseline) >= MIN_ADJACENT_DEVIANCE;
+                });
     }
 
     /** Returns a time before the fault. */

@@ -45,6 +45,7 @@ final class ShareSeries {
         }
     }
 
+    private final Timeline timeline;
     private final ActivityKind kind;
     private final double[] cumulativeEventCounts;
     private final double[] cumulativeTrialCounts;
@@ -52,6 +53,7 @@ final class ShareSeries {
 
     /** The buckets in {@code omittedIndexes} count as empty. */
     ShareSeries(Activity activity, String domain, ActivityKind kind, BitSet omittedIndexes) {
+        this.timeline = activity.timeline;
         this.kind = kind;
         int bucketCount = activity.timeline.getBucketCount();
         cumulativeEventCounts = new double[bucketCount + 1];
@@ -74,6 +76,12 @@ final class ShareSeries {
         return new Window(
                 cumulativeEventCounts[endIndex] - cumulativeEventCounts[startIndex],
                 cumulativeTrialCounts[endIndex] - cumulativeTrialCounts[startIndex]);
+    }
+
+    /** Returns the sum of the buckets that lie wholly between the two times. */
+    Window getWindowWithin(long startMs, long endMs) {
+        int startIndex = Math.min(timeline.countBoundsBefore(startMs), timeline.getBucketCount());
+        return getWindow(startIndex, Math.max(startIndex, timeline.countBoundsBefore(endMs + 1) - 1));
     }
 
     /** Like {@link #getWindow}, but a user's corrections are also limited across buckets. */

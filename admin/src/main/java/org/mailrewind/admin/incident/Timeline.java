@@ -2,6 +2,7 @@ package org.mailrewind.admin.incident;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Consecutive time buckets. Bucket i starts at {@code boundsMs[i]}, and ends before the next bound. */
@@ -46,6 +47,11 @@ public record Timeline(List<Long> boundsMs) {
     long getWidthMs(long boundMs) {
         int index = boundsMs.indexOf(boundMs);
         return getDurationMs(index, index + 1);
+    }
+
+    int countBoundsBefore(long timeMs) {
+        int index = Collections.binarySearch(boundsMs, timeMs);
+        return index >= 0 ? index : -index - 1;
     }
 
     long getDurationMs(int startIndex, int endIndex) {

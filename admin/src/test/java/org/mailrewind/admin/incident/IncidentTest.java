@@ -159,11 +159,7 @@ final class IncidentTest {
                             new Cause.Filter(5, second.endMs(), false)));
 
             for (Fault fault : List.of(first, second)) {
-                assertThat(incidents)
-                        .as("seed %d, %s", seed, fault)
-                        .anyMatch(incident -> incident.getRewindTimeMs() <= fault.startMs()
-                                && (incident.correctingFilter() == null
-                                        || incident.correctingFilter().timeMs() >= fault.endMs()));
+                assertThat(incidents).as("seed %d, %s", seed, fault).anyMatch(incident -> coversFault(incident, fault));
             }
             assertThat(incidents).as("seed %d", seed).hasSizeLessThanOrEqualTo(2);
         }
@@ -179,6 +175,32 @@ final class IncidentTest {
         assertThat(new SimulatedTraffic(1, 500, fault).findIncidents(List.of(stopgap)))
                 .isNotEmpty()
                 .allMatch(incident -> incident.getRewindTimeMs() <= fault.startMs());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"130,120,80,0.3,1", "130,90,80,1,0.3"})
+    void repairIncludesAnAdjacentWeakerVersion(
+            int startMinutes, int editMinutes, int endMinutes, double firstShare, double secondShare) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Fault first = new Fault(subtractMinutes(startMinutes), subtractMinutes(editMinutes), firstShare, 0.02, 0);
+            Fault second = new Fault(first.endMs(), subtractMinutes(endMinutes), secondShare, 0.02, 0);
+
+            List<Incident> incidents = new SimulatedTraffic(seed, 500, first, second)
+                    .findIncidents(List.of(
+                            new Cause.Filter(2, first.startMs(), false),
+                            new Cause.Filter(3, second.startMs(), false),
+                            new Cause.Filter(4, second.endMs(), false)));
+
+            for (Fault fault : List.of(first, second)) {
+                assertThat(incidents).as("seed %d, %s", seed, fault).anyMatch(incident -> coversFault(incident, fault));
+            }
+        }
+    }
+
+    private static boolean coversFault(Incident incident, Fault fault) {
+        return incident.getRewindTimeMs() <= fault.startMs()
+                && (incident.correctingFilter() == null
+                        || incident.correctingFilter().timeMs() >= fault.endMs());
     }
 
     @Test
