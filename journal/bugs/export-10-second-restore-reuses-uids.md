@@ -28,6 +28,11 @@ Rejected: the exported value plus the seconds since a fixed origin needs no reco
 restore of a 0.4.0 export. Waiting until the clock has passed all assigned values would order restores that are seconds apart, at one second per folder.
 The three `MaildirImportIT.laterRestore*` tests fail without the fix.
 
+**A value that the source got after the export (no fix is possible).** An import's inputs are the export, the time and the destination. They are the same whether or not the
+lost mailbox later got a higher value, by a forced recovery or by the import of another source, which can assign any value up to 4,000,000,000. Only that maximum would exceed
+it in every case, and would leave nothing for the next restore. A destination at the same address in the same cluster knows those values, and exceeds them. So this is a limit, which
+the guide states, and no known issue.
+
 **Cost.** Clients download a restored mailbox again by default.
 
 **Tests.** `MaildirImportIT.restoreRaisesTheUidValidityUnlessItKeepsTheUids` fails with 0.3.0. `operator/restore_after_burst_reuses_uids` now exits with 0.
