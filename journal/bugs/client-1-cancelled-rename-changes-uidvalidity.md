@@ -1,10 +1,22 @@
-# client-1: cancelling a RENAME or DELETE changes the folder's UIDVALIDITY (open)
+# Cancelling a RENAME or DELETE changed the folder's UIDVALIDITY (client-1)
 
-- **Found by:** an independent tester (a model), on 0.4.0.
-- **Symptom:** after `undo run --cancel-client` has taken back an intruder's `RENAME` or `DELETE`, the folder has a new UIDVALIDITY and new UIDs.
-  Each later run of mbsync exits with 1 until the user deletes its state.
-- **Cause (read, not traced):** `CutoverFolders.resolveName` and `createFolders` identify folders by name, so a cancelled rename removes one folder,
-  creates another and moves each message.
-- **Fix:** not attempted. The diff needs a `renamed` record that keeps the id and the UIDs. A deleted folder must keep its id, UIDVALIDITY, UIDNEXT
-  and MODSEQ for the retention window. Subfolders of a renamed parent, and a folder that a revert creates again, have the same fault.
-- **Test:** the script `client_cancelled_rename_stops_mbsync`, an expected failure.
+**Found by** an independent tester (a model), on 0.4.0.
+
+**How it showed.** After `undo run --cancel-client` had taken back an intruder's `RENAME` or `DELETE`, each run of mbsync exited with 1 until the user deleted its state.
+
+**Cause.** The rules identify folders by name, so the cutover creates a new folder and moves or restores each message. Nothing recorded what the name had had.
+
+**Fix.** From feature level 5, a folder that loses its name leaves two rows (`FormerFolders`): the name's UIDVALIDITY and MAILBOXID, and the last counters of that MAILBOXID.
+A cutover that creates the name continues them. Its messages get new, higher UIDs, as after a cancelled `MOVE`. The MODSEQ jumps, so a QRESYNC client gets the whole folder.
+The same rows let a `RENAME` raise the UIDVALIDITY if the new name had a higher one, which RFC 9051 2.3.1.1 requires.
+
+**Rejected.** A `renamed` record that keeps the folder's id and UIDs. It does nothing for `DELETE`, and guards, forwarded UIDs and sessions hold the id, so
+a deleted home would come back to life. One row per name is too little: a folder can gain UIDs under a later name, and then be deleted.
+
+**What remains.** The UIDVALIDITY is new after a gap in the history, whose lost entries may have used any UID; if the renamed folder outlasts the undo, since two folders would share a
+MAILBOXID; and if the name was lost below level 5. A write that a client queued for the old UIDs is not forwarded, because a client's verb had retired them.
+A `RENAME` can still lower a name's UIDVALIDITY once the rows have expired.
+
+**Cost.** Two rows per renamed or deleted folder, for the retention window. A `RENAME` onto the name of a newer, deleted folder makes clients download it again.
+
+**Tests.** `FolderIdentityTest`; `history/client_cancelled_rename_stops_mbsync`.

@@ -13,7 +13,7 @@
 
 The rest of rules-2, and rules-6, are in [their own entry](rules-2-6-restore-after-undo-and-large-restores.md).
 
-rules-5 is open. A live write finds no equal email without a Message-ID, and follows 16 sources, while replay has neither limit.
+rules-5 was [fixed later](rules-5-family-slice-live-and-replayed-families.md). A live write found no equal email without a Message-ID, and follows 16 sources, while replay has neither limit.
 In those cases the live mailbox returns a message that replay leaves in Trash, and `undo verify` lists the mailbox.
 
 **Tests.** `RestoreSelectionTest`: `cancelledRenameEndsAtItsCutover`, `cancelledMoveIsNotFollowed`;

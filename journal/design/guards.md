@@ -69,4 +69,4 @@ A staged `COPY` ran the verb on one source at a time. A guard's end and its fami
 family, which is staged again after a write to any member. The mark that lets a forwarded `\Deleted` complete a move is staged too: written at once, a `COPY`
 that later failed would have permitted the deletion. A staged `Copy` returns nothing, because the stage has no UIDs in the home.
 
-Open: replay's slices keep an email together, but not a family of several emails. Above 16,384 sources, rule 8 can then see such a family in two records.
+Replay's slices can split a family, so it [joins that family's parts](../bugs/rules-5-family-slice-live-and-replayed-families.md) again.

@@ -101,6 +101,7 @@ record CopyRecords(Rows rows, MailboxId mailbox, long stageId) {
                 long emailId = source.getNamedMessage().getEmailId();
                 int maxCount = emailId == lastEmailId ? 2 * SLICE_MESSAGE_COUNT : SLICE_MESSAGE_COUNT;
                 if (slice.getVerbBuilder().getMessagesCount() >= maxCount || sizeBytes > MAX_SLICE_BYTES) {
+                    slice.getVerbBuilder().getCopyBuilder().setHasNextSlice(true);
                     visitor.accept(slice.build());
                     slice = outline.toBuilder();
                     sizeBytes = 0;
@@ -120,6 +121,7 @@ record CopyRecords(Rows rows, MailboxId mailbox, long stageId) {
             memory.accept(StagedRecords.estimateSizeBytes(slice.getImagesCount(), slice.getSerializedSize()));
             record.mergeFrom(slice);
         });
+        record.getVerbBuilder().getCopyBuilder().clearHasNextSlice();
         return record.build();
     }
 

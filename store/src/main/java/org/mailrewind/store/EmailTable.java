@@ -54,7 +54,15 @@ public final class EmailTable {
     /** The rows of {@link #prefetchEmails} that no write has changed since. */
     private final Map<EmailId, StoredEmail> prefetchedEmails = new HashMap<>();
 
+    private final boolean indexesAnonymousEmails;
+
+    /** Creates a table that changes no usage, or does so below feature level 5. */
     EmailTable(Rows rows, MailboxId mailbox) {
+        this(rows, mailbox, false);
+    }
+
+    EmailTable(Rows rows, MailboxId mailbox, boolean indexesAnonymousEmails) {
+        this.indexesAnonymousEmails = indexesAnonymousEmails;
         this.rows = rows;
         this.mailbox = mailbox;
     }
@@ -248,6 +256,34 @@ public final class EmailTable {
         return ids;
     }
 
+    /**
+     * Like {@link #listEmailIds}, for the newest emails without a Message-ID header whose body has {@code bodySizeBytes}. It omits
+     * those that have had a message since before feature level 5.
+     */
+    List<EmailId> listAnonymousEmailIds(int bodySizeBytes) {
+        List<EmailId> ids = new ArrayList<>(1);
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, 0, bodySizeBytes))) {
+            while (ids.size() < MAX_LISTED_EMAIL_COUNT && cursor.next()) {
+                Decoder key = Keys.decode(cursor.getKey());
+                key.readOrdered();
+                key.readOrdered();
+                ids.add(new EmailId(Long.MAX_VALUE - key.readOrdered()));
+            }
+        }
+        return ids;
+    }
+
+    /** Returns the key of the row that lists the email while it has a message. */
+    public byte[] getIndexKey(EmailId id, StoredEmail email) {
+        return email.messageIdHash() != 0
+                ? Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, email.messageIdHash(), id.value())
+                : Keys.start(mailbox, Keys.MESSAGE_ID_HEADER)
+                        .putOrdered(0)
+                        .putOrdered(email.sizeBytes() - email.headerSizeBytes())
+                        .putOrdered(Long.MAX_VALUE - id.value())
+                        .build();
+    }
+
     private static EmailId decodeIndexedId(Cursor cursor) {
         Decoder key = Keys.decode(cursor.getKey());
         key.readOrdered();
@@ -332,8 +368,8 @@ public final class EmailTable {
         // The index row has a random key, which makes it the most expensive write of a copy. An overlay still gets it
         // on every change of the count, so that a staged cutover never depends on the base row.
         boolean changesIndex = messageCount == 0 || previousCount == 0 || rows instanceof OverlayRows;
-        if (after.messageIdHash() != 0 && messageCount != previousCount && changesIndex) {
-            byte[] key = Keys.of(mailbox, Keys.MESSAGE_ID_HEADER, after.messageIdHash(), id.value());
+        if ((after.messageIdHash() != 0 || indexesAnonymousEmails) && messageCount != previousCount && changesIndex) {
+            byte[] key = getIndexKey(id, after);
             if (messageCount > 0) {
                 rows.put(STATE, key, Keys.EMPTY_VALUE);
             } else {

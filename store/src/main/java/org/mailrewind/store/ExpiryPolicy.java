@@ -86,6 +86,7 @@ public final class ExpiryPolicy {
                         isRedirectExpired(value, mailboxHorizon)
                                 && (!shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)
                                         || isOlderThan(value, UidRedirect.MIN_LIFETIME_MS));
+                    case Keys.FORMER_NAME, Keys.FOLDER_HOLDER -> isRedirectExpired(value, mailboxHorizon);
                     case Keys.FOLLOW_UP -> isFollowUpExpired(key, value);
                     // Imports have duplicate records too, and need them however short the window is.
                     case Keys.DUPLICATE, Keys.DISCARD_MARK, Keys.RECENT_DELIVERY ->

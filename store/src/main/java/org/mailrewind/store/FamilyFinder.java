@@ -3,7 +3,6 @@ package org.mailrewind.store;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -29,11 +28,11 @@ public final class FamilyFinder {
     /** A scan of this many message rows occupies the apply thread for about 0.1 s. */
     public static final int MAX_SCANNED_ROW_COUNT = 200_000;
 
-    /** Bounds the history rows that the apply thread reads for one email. */
-    private static final int MAX_SOURCE_COUNT = 16;
+    /** Bounds the history rows that the apply thread reads for one command. */
+    private static final int MAX_SOURCE_COUNT = 16_384;
 
     private final StoredMailbox mailbox;
-    private final Map<EmailId, Set<EmailId>> sourceIdsByEmail = new HashMap<>();
+    private final Map<EmailId, EmailId> rootIdsByEmail = new HashMap<>();
     private final Map<EmailId, ByteString> digestsByEmail = new HashMap<>();
 
     public FamilyFinder(StoredMailbox mailbox) {
@@ -59,7 +58,7 @@ public final class FamilyFinder {
         return findFamilies(members, false);
     }
 
-    /** With {@code followsSources}, a family includes the emails that the sources of retained Appends link. */
+    /** With {@code followsSources}, a family includes the emails that the sources of retained Appends link, and needs no Message-ID. */
     public Map<EmailId, List<StoredMessage>> findFamilies(Collection<StoredMessage> members, boolean followsSources) {
         return findFamilies(
                 members.stream().map(StoredMessage::emailId).toList(),
@@ -69,17 +68,22 @@ public final class FamilyFinder {
 
     /**
      * Returns a live message of the email that satisfies {@code predicate}, or null. It tries the first one before any scan, and
-     * scans the smallest folders first, so that one large folder cannot use up {@link #MAX_SCANNED_ROW_COUNT}.
+     * scans the smallest folders first, so that one large folder cannot use up {@code maxScannedRowCount}.
      */
-    public @Nullable StoredMessage findMessage(EmailId id, Predicate<StoredMessage> predicate) {
+    public @Nullable StoredMessage findMessage(
+            EmailId id, Predicate<StoredMessage> predicate, long maxScannedRowCount) {
         StoredMessage first = mailbox.messages.find(MessageId.of(id.value(), 0));
-        return first != null && predicate.test(first)
-                ? first
-                : new EmailMessageSearch(mailbox, Set.of(id), Comparator.comparingLong(Folder::getMessageCount))
-                        .findMessages(List.of(), MAX_SCANNED_ROW_COUNT).stream()
-                                .filter(predicate)
-                                .findFirst()
-                                .orElse(null);
+        if (first != null && predicate.test(first)) {
+            return first;
+        }
+        List<StoredMessage> matches = new ArrayList<>(1);
+        new EmailMessageSearch(mailbox, Set.of(id), Comparator.comparingLong(Folder::getMessageCount))
+                .visitMessages(List.of(), maxScannedRowCount, message -> {
+                    if (matches.isEmpty() && predicate.test(message)) {
+                        matches.add(message);
+                    }
+                });
+        return matches.isEmpty() ? null : matches.getFirst();
     }
 
     /** Returns the verb that created the email, or null if it has left the retained history. */
@@ -98,18 +102,22 @@ public final class FamilyFinder {
                 : null;
     }
 
-    /** Follows at most {@link #MAX_SOURCE_COUNT} sources, and returns {@code id} and their emails. */
-    private Set<EmailId> collectSourceIds(EmailId id) {
-        return sourceIdsByEmail.computeIfAbsent(
-                id,
-                _ -> Stream.iterate(id, Objects::nonNull, this::findSourceId)
-                        .limit(1 + MAX_SOURCE_COUNT)
-                        .collect(Collectors.toSet()));
+    /** Returns the last email in the chain of sources from {@code id}, which ends early after {@link #MAX_SOURCE_COUNT} reads. */
+    private EmailId findRootId(EmailId id) {
+        List<EmailId> chain = new ArrayList<>();
+        EmailId next = id;
+        while (next != null && !rootIdsByEmail.containsKey(next)) {
+            chain.add(next);
+            next = rootIdsByEmail.size() + chain.size() > MAX_SOURCE_COUNT ? null : findSourceId(next);
+        }
+        EmailId rootId = next == null ? chain.getLast() : Objects.requireNonNull(rootIdsByEmail.get(next));
+        chain.forEach(member -> rootIdsByEmail.put(member, rootId));
+        return rootId;
     }
 
     /** Returns an upper bound of the bytes that a search for the equals of the email hashes. */
     public long countHashedBytes(EmailId emailId) {
-        long otherCount = listCandidateIds(emailId).stream()
+        long otherCount = listCandidateIds(emailId, false).stream()
                 .filter(id -> !id.equals(emailId) && getBodySizeBytes(id) == getBodySizeBytes(emailId))
                 .count();
         return otherCount == 0
@@ -164,9 +172,10 @@ public final class FamilyFinder {
 
     /** Returns a guarded message with the bytes of the stored email {@code emailId}, or null. */
     public @Nullable StoredMessage findGuardedEqual(EmailId emailId) {
-        for (EmailId candidateId : listCandidateIds(emailId)) {
+        for (EmailId candidateId : listCandidateIds(emailId, true)) {
             StoredEmail.Usage usage = mailbox.emails.get(candidateId).usage();
-            // The family id is one of the family's emails, and they have one Message-ID, so no family is left out.
+            // The family id is one of the family's emails, and they have one Message-ID or equal bytes, so no family is
+            // left out.
             List<MessageId> memberIds = usage.messageCount() == 1
                     ? List.of(new MessageId(usage.messageIdXor()))
                     : mailbox.listFamilyMessageIds(candidateId.value());
@@ -185,16 +194,19 @@ public final class FamilyFinder {
 
     private Set<EmailId> listRelatedEmailIds(EmailId emailId, boolean followsSources) {
         Set<EmailId> equalIds = new LinkedHashSet<>(List.of(emailId));
-        listCandidateIds(emailId).stream()
+        listCandidateIds(emailId, followsSources).stream()
                 .filter(id -> haveEqualContent(id, emailId)
-                        || (followsSources && !Collections.disjoint(collectSourceIds(id), collectSourceIds(emailId))))
+                        || (followsSources && findRootId(id).equals(findRootId(emailId))))
                 .forEach(equalIds::add);
         return equalIds;
     }
 
-    private List<EmailId> listCandidateIds(EmailId emailId) {
+    private List<EmailId> listCandidateIds(EmailId emailId, boolean includesAnonymous) {
         long hash = mailbox.emails.get(emailId).messageIdHash();
-        return hash == 0 ? List.of() : mailbox.emails.listEmailIds(hash);
+        if (hash != 0) {
+            return mailbox.emails.listEmailIds(hash);
+        }
+        return includesAnonymous ? mailbox.emails.listAnonymousEmailIds(getBodySizeBytes(emailId)) : List.of();
     }
 
     public boolean haveEqualContent(EmailId first, EmailId second) {

@@ -15,8 +15,12 @@ public final class Folder {
     private static final int FOLLOWS_GAP = 4;
     private static final int ID_IS_AMBIGUOUS = 8;
     private static final int HAS_RESERVED_UIDS = 16;
+    private static final int HAS_OBJECT_ID = 32;
 
     public final long id;
+    /** The number in the MAILBOXID. It differs from {@link #id} if this folder continues one of the {@link FormerFolders}. */
+    long objectId;
+
     public String name;
     long uidValidity;
     public long uidNext = 1;
@@ -61,12 +65,17 @@ public final class Folder {
 
     public Folder(long id, String name, long uidValidity) {
         this.id = id;
+        this.objectId = id;
         this.name = name;
         this.uidValidity = uidValidity;
     }
 
     public long getId() {
         return id;
+    }
+
+    public long getObjectId() {
+        return objectId;
     }
 
     public String getName() {
@@ -232,6 +241,9 @@ public final class Folder {
         if ((flags & HAS_RESERVED_UIDS) != 0) {
             folder.reservedUidNext = in.readVarint();
         }
+        if ((flags & HAS_OBJECT_ID) != 0) {
+            folder.objectId = in.readVarint();
+        }
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
         folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
@@ -255,6 +267,7 @@ public final class Folder {
                         | (keywordFree ? KEYWORD_FREE : 0)
                         | (gapCount != 0 ? FOLLOWS_GAP : 0)
                         | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0)
+                        | (objectId != id ? HAS_OBJECT_ID : 0)
                         | (reservedUidNext > uidNext ? HAS_RESERVED_UIDS : 0));
         if (gapCount != 0) {
             out.putVarint(gapCount).putVarint(skippedModseqs.size());
@@ -262,6 +275,9 @@ public final class Folder {
         }
         if (reservedUidNext > uidNext) {
             out.putVarint(reservedUidNext);
+        }
+        if (objectId != id) {
+            out.putVarint(objectId);
         }
         tailChunk.encode(out.putVarint(tailChunkIndex));
         if (lastStage != null) {

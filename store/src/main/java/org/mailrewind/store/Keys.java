@@ -44,7 +44,7 @@ public final class Keys {
     static final char MESSAGE = 'G'; // folder id, UID
     static final char LOCATION = 'H'; // message id
     public static final char EMAIL = 'I'; // email id
-    public static final char MESSAGE_ID_HEADER = 'J'; // hash, email id
+    public static final char MESSAGE_ID_HEADER = 'J'; // hash, email id; or zero, body size, inverted email id
     // The value of each row from UID_REDIRECT to UPLOAD starts with the time from which it expires.
     static final char UID_REDIRECT = 'K'; // folder id, UID
     static final char FOLLOW_UP = 'L'; // undo; then a message id for each skipped message
@@ -64,6 +64,10 @@ public final class Keys {
     static final char QUOTA_RESERVATIONS = 'Y'; // the value starts with the time from which it expires
     static final char TRACKED_ID = 'Z'; // hash of the id, inverted position
     public static final char FAMILY_MEMBER = 'a'; // family id, message id
+    // The values of the next two start with the time from which they expire.
+    static final char FORMER_NAME = 'b'; // name
+    static final char FOLDER_HOLDER = 'c'; // object id
+
     static final char RECENT_DELIVERY = 'f'; // sender hash, size; the value is the time from which it expires
     static final char FILTER_USAGE = 'i';
     // The values of the next two start with the position of the verb that ended their use, or zero.

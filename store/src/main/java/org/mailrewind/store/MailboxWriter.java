@@ -644,13 +644,18 @@ public final class MailboxWriter extends StoredMailbox {
         @Override
         public void renameFolder(String source, String destination) {
             discardReleasedStage();
-            folders.rename(folders.get(source), destination);
+            Folder folder = folders.get(source);
+            FormerFolders formerFolders = new FormerFolders(MailboxWriter.this);
+            formerFolders.recordName(folder, shard.getTimeMs());
+            folders.rename(folder, destination);
+            formerFolders.renewUidValidity(folder, shard.getTimeMs());
         }
 
         @Override
         public void removeFolder(String name) {
             discardReleasedStage();
             Folder folder = folders.get(name);
+            new FormerFolders(MailboxWriter.this).recordName(folder, shard.getTimeMs());
             folders.remove(folder);
             shard.listener.onFolderChanged(id, folder.id);
         }

@@ -103,7 +103,7 @@ public final class OverlayRows implements Rows {
                 || tag == Keys.RETURN_FOLDER
                 || tag == Keys.FORWARDED_COPY
                 || tag == Keys.TRACKED_ID
-                || tag == Keys.FAMILY_MEMBER;
+                || (tag >= Keys.FAMILY_MEMBER && tag <= Keys.FOLDER_HOLDER);
     }
 
     public static byte[] toOverlayKey(byte[] key) {

@@ -38,7 +38,7 @@ public sealed class StoredMailbox permits MailboxWriter {
         this.head = head;
         folders = new FolderTable(rows, id, head, reader.listGaps());
         messages = new MessageTable(rows, id);
-        emails = new EmailTable(rows, id);
+        emails = new EmailTable(rows, id, reader.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5));
         history = new HistoryTable(rows, id, head);
     }
 

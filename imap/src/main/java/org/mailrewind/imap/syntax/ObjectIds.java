@@ -14,7 +14,7 @@ public final class ObjectIds {
 
     /** Returns the MAILBOXID item, as in a response code or a STATUS response. */
     public static String formatMailboxIdItem(FolderStatus folder) {
-        return "MAILBOXID (F" + Long.toHexString(folder.getId())
+        return "MAILBOXID (F" + Long.toHexString(folder.getObjectId() != 0 ? folder.getObjectId() : folder.getId())
                 + (folder.getIdSalt() == 0 ? "" : "S" + Integer.toHexString(folder.getIdSalt()))
                 + (folder.getIsIdAmbiguous() ? "_" + Integer.toHexString(folder.getUidValidity()) : "") + ")";
     }

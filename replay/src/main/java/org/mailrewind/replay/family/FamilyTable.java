@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,9 @@ final class FamilyTable {
     private final List<FamilyRecord> parts = new ArrayList<>(0);
     private final LongConsumer partCreator = this::findPart;
     private final EditionIndex editions = new EditionIndex();
+
+    /** The families that wait for the last slice of the current record. */
+    private final Map<FamilyReplay, SlicedCopy> slicedCopies = new LinkedHashMap<>(0);
 
     /** Includes every family that uses each folder. It is built for the first verb that acts on a whole folder. */
     private @Nullable Map<String, Set<FamilyReplay>> familiesByFolder;
@@ -132,27 +136,44 @@ final class FamilyTable {
         if (mayDeleteEdition) {
             addEditionParts(outline, source);
         }
-        if (parts.isEmpty()) {
+        if (parts.isEmpty() && slicedCopies.isEmpty()) {
             return;
         }
         fillParts(outline);
         long cancellingUndo = context.planner.findCancellingUndo(outline);
         HistoryRecord record = outline.parseRecord();
+        boolean hasNextSlice = record.getVerb().getCopy().getHasNextSlice();
         for (FamilyRecord part : parts) {
             part.family.pendingRecord = null;
-            if (outline.getPosition() >= part.family.startPosition) {
-                if (cancellingUndo == 0 && part.family.tryReplayLocally(record, part, context)) {
-                    markTouched(part.images);
-                    continue;
-                }
-                markTouched(part.family);
-                part.family.replayRecord(record, part, cancellingUndo, context);
-                markTouched(part.family);
+            if ((hasNextSlice && part.ordinals.size() < part.family.getMessageCount())
+                    || (!slicedCopies.isEmpty() && slicedCopies.containsKey(part.family))) {
+                slicedCopies.computeIfAbsent(part.family, SlicedCopy::new).addSlice(record.getVerb(), part);
+            } else {
+                replayPart(record, part, cancellingUndo);
             }
-            indexFolders(part.family);
-            indexEdition(part.family);
         }
         parts.clear();
+        if (!hasNextSlice && !slicedCopies.isEmpty()) {
+            HistoryRecord copyOutline = SlicedCopy.createOutline(record);
+            slicedCopies
+                    .values()
+                    .forEach(copy -> replayPart(copy.createRecord(copyOutline), copy.part, cancellingUndo));
+            slicedCopies.clear();
+        }
+    }
+
+    private void replayPart(HistoryRecord record, FamilyRecord part, long cancellingUndo) {
+        if (record.getPosition() >= part.family.startPosition) {
+            if (cancellingUndo == 0 && part.family.tryReplayLocally(record, part, context)) {
+                markTouched(part.images);
+                return;
+            }
+            markTouched(part.family);
+            part.family.replayRecord(record, part, cancellingUndo, context);
+            markTouched(part.family);
+        }
+        indexFolders(part.family);
+        indexEdition(part.family);
     }
 
     /** Must follow a change of the plan's folders, which rule 11 reads at the cutover. */

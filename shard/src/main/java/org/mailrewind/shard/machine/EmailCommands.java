@@ -230,7 +230,7 @@ public final class EmailCommands {
         DuplicateRecord imported =
                 findDuplicate(mailbox, request.getImportOptions().getFingerprint());
         boolean isAtLevel5 = shard.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
-        StoredMessage existing = imported != null && isAtLevel5 ? findEquivalent(imported.emailId(), request) : null;
+        StoredMessage existing = imported != null && isAtLevel5 ? findEquivalent(imported.emailId(), command) : null;
         if ((imported == null
                         || (isAtLevel5 ? existing == null : canImportAgain(imported.emailId()))
                         || hasLostContent(imported.emailId(), request.getImportOptions()))
@@ -247,13 +247,33 @@ public final class EmailCommands {
         return MailboxResponse.newBuilder().setPlaced(placed).build();
     }
 
+    /** Returns the {@code imported_message_id} for {@code request}, or zero. It can scan the whole mailbox, so it must not run on the apply thread. */
+    public static long findImportedMessageId(StoredMailbox mailbox, AppendEmail request) {
+        DuplicateRecord imported =
+                findDuplicate(mailbox, request.getImportOptions().getFingerprint());
+        StoredMessage message = imported == null
+                ? null
+                : new FamilyFinder(mailbox)
+                        .findMessage(imported.emailId(), candidate -> isEquivalent(candidate, request), Long.MAX_VALUE);
+        return message == null ? 0 : message.id().value();
+    }
+
+    /** The bounded search covers the writes since the leader's own. */
+    private @Nullable StoredMessage findEquivalent(EmailId emailId, MailboxCommand command) {
+        AppendEmail request = command.getRequest().getAppend();
+        StoredMessage found = command.getImportedMessageId() == 0
+                ? null
+                : mailbox.getMessages().find(new MessageId(command.getImportedMessageId()));
+        return found != null && found.emailId().equals(emailId) && isEquivalent(found, request)
+                ? found
+                : new FamilyFinder(mailbox)
+                        .findMessage(
+                                emailId, message -> isEquivalent(message, request), FamilyFinder.MAX_SCANNED_ROW_COUNT);
+    }
+
     /** A client's next expunge removes a message with \Deleted, so that cannot stand for one without the flag. */
-    private @Nullable StoredMessage findEquivalent(EmailId emailId, AppendEmail request) {
-        return new FamilyFinder(mailbox)
-                .findMessage(
-                        emailId,
-                        message -> Flags.hasAny(request.getFlags(), Flags.DELETED)
-                                || !Flags.hasAny(message.flags(), Flags.DELETED));
+    private static boolean isEquivalent(StoredMessage message, AppendEmail request) {
+        return Flags.hasAny(request.getFlags(), Flags.DELETED) || !Flags.hasAny(message.flags(), Flags.DELETED);
     }
 
     /** An earlier release's fingerprint does not cover all bytes, so it may belong to another email. */

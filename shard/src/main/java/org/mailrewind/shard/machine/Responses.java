@@ -12,6 +12,7 @@ public final class Responses {
     public static FolderStatus toStatus(Folder folder) {
         return FolderStatus.newBuilder()
                 .setId(folder.getId())
+                .setObjectId(folder.getObjectId() == folder.getId() ? 0 : folder.getObjectId())
                 .setName(folder.getName())
                 .setUidValidity((int) folder.getUidValidity())
                 .setIsIdAmbiguous(folder.isIdAmbiguous())

@@ -19,6 +19,7 @@ import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.raft.RaftException;
 import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.filter.StepAllowance;
+import org.mailrewind.shard.machine.EmailCommands;
 import org.mailrewind.shard.machine.IncomingEmail;
 import org.mailrewind.shard.machine.PackedBodies;
 import org.mailrewind.shard.machine.Retry;
@@ -165,7 +166,10 @@ final class EmailIntake {
     private Command createCommand(MailboxId id, MailboxRequest request, @Nullable MailboxCommand filterResult) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setMailboxId(id.value()).setRequest(request);
-        boolean needsStore = getContent(request).hasUploadId() || request.hasDeliver();
+        boolean findsImportedMessage =
+                !request.getAppend().getImportOptions().getFingerprint().isEmpty()
+                        && replica.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5);
+        boolean needsStore = getContent(request).hasUploadId() || request.hasDeliver() || findsImportedMessage;
         if (request.hasUploadChunk()) {
             PackedBodies.packChunk(command, replica.getFeatureLevel());
         } else if (!needsStore) {
@@ -176,6 +180,9 @@ final class EmailIntake {
                 // The state machine refuses a command without a summary, unless it repeats one that has applied.
                 if (mailbox != null) {
                     describeEmail(command, mailbox, filterResult);
+                    if (findsImportedMessage) {
+                        command.setImportedMessageId(EmailCommands.findImportedMessageId(mailbox, request.getAppend()));
+                    }
                 }
                 return command;
             });

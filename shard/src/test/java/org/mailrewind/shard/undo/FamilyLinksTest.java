@@ -118,6 +118,61 @@ class FamilyLinksTest extends UndoFixture {
         runUndo(Repair.newBuilder());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liveWriteLinksEqualEmailsWithoutMessageId(boolean uploadsBeforeUndo) {
+        activateFilter("fileinto \"Junk\";");
+        deliverEmail("alert");
+        Selection.Builder retiredUid = Requests.select(getFolderId("Junk"), UidSet.of(1));
+        if (uploadsBeforeUndo) {
+            showFolder("Junk");
+            call(upload("Sent", "alert"));
+            MailboxRequest.Builder opening = Requests.addFlags(retiredUid, "\\Seen");
+            opening.getStoreFlagsBuilder().setBodyFetched(true);
+            call(opening);
+        }
+        runUndo(createFilterRepair("keep;"));
+        if (!uploadsBeforeUndo) {
+            call(upload("Sent", "alert"));
+        }
+
+        call(Requests.move(retiredUid, "Trash"));
+
+        assertThat(listMessages()).containsExactly("Sent: alert", "Trash: alert");
+        runUndo(Repair.newBuilder());
+    }
+
+    @Test
+    void liveWriteFollowsALongChainOfSources() {
+        activateFilter("fileinto \"Junk\";");
+        deliverEmail("original", MESSAGE_ID);
+        call(Requests.createFolder("Work"));
+        String folder = "Junk";
+        for (int index = 0; index < 20; index++) {
+            showFolder(folder);
+            String next = index % 2 == 0 ? "Drafts" : "Work";
+            call(upload(next, "edit " + index, MESSAGE_ID));
+            if (index == 0) {
+                call(Requests.addFlags(selectAll(folder), "\\Deleted").setClientAddress(CLIENT));
+                call(Requests.expunge(selectAll(folder)).setClientAddress(CLIENT));
+            } else {
+                emptyFolder(folder);
+            }
+            folder = next;
+        }
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        showFolder("Junk");
+        MailboxRequest.Builder opening = Requests.addFlags(selectAll("Junk"), "\\Seen");
+        opening.getStoreFlagsBuilder().setBodyFetched(true);
+        call(opening);
+        runUndo(createFilterRepair("keep;"));
+
+        call(Requests.move(Requests.select(getFolderId("Junk"), UidSet.of(2)), "Trash"));
+
+        assertThat(listMessages()).containsExactly("Trash: original", "Work: edit 19");
+        runUndo(Repair.newBuilder());
+    }
+
     @Test
     void twoDeliveriesWithEqualTraceFieldsAreNoEditions() {
         deliverEmail("decoy", "Received: by mx; one second", MESSAGE_ID);
@@ -215,6 +270,11 @@ class FamilyLinksTest extends UndoFixture {
             call(Requests.copy(selectAll("Archive"), "Archive"));
         }
 
+        assertThat(call(request).getPlaced().getUidsList()).isEmpty();
+
+        // Both copies now follow more rows than a bounded scan reads.
+        call(Requests.move(selectAll("Work"), "Archive"));
+        call(Requests.move(selectAll("Taxes"), "Archive"));
         assertThat(call(request).getPlaced().getUidsList()).isEmpty();
     }
 

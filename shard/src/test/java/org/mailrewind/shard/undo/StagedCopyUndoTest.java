@@ -43,6 +43,39 @@ class StagedCopyUndoTest extends UndoFixture {
         assertThat(countMessages("Archive", "Junk")).containsExactly(3 << 14, 0);
     }
 
+    /** The sources of the invoice and of its upload are in different slices, and together they end the guard. */
+    @Test
+    void copyEndsTheGuardOfAFamilyThatSpansSlices() {
+        String messageId = "Message-ID: <invoice@example.net>";
+        activateFilter("fileinto \"Junk\";");
+        deliverEmail("invoice", messageId);
+        runUndo(createFilterRepair("fileinto \"Sent\";"));
+        call(Requests.append("Sent", "filler"));
+        for (int index = 0; index < 14; index++) {
+            TestCopy copy = new TestCopy(
+                    this::call, ++stageCount, select(getFolderId("Sent"), UidSet.ALL.startingAt(2)), "Sent");
+            if (sendFirstPage(copy) != CopyStatus.COPY_STATUS_APPLIED) {
+                copy.stageRemainingPages().publishStage();
+            }
+        }
+        MailboxRequest.Builder upload = Requests.append("Sent", "invoice");
+        upload.getAppendBuilder().setContent(createContent("invoice", messageId));
+        call(upload);
+
+        copyFolder("Sent", "Archive");
+
+        for (String folder : List.of("Sent", "Archive")) {
+            long lastUid = readMailbox(ADDRESS, mailbox -> mailbox.getFolders().get(folder).getUidNext() - 1);
+            long firstUid = readMailbox(ADDRESS, mailbox -> mailbox.getMessages()
+                    .find(mailbox.listMessages(folder).getFirst().id())
+                    .uid());
+            call(Requests.addFlags(select(getFolderId(folder), UidSet.of(firstUid, lastUid)), "\\Deleted"));
+            call(Requests.expunge(select(getFolderId(folder), UidSet.of(firstUid, lastUid))));
+        }
+        assertThat(countMessages("Sent", "Archive")).containsExactly(1 << 14, 1 << 14);
+        runUndo(Repair.newBuilder());
+    }
+
     @Test
     void repairMovesTheSourcesAndKeepsWhatTheUserDidToTheCopies() {
         deliverToJunk(600);

@@ -10,7 +10,6 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.proto.MailboxDiff;
-import org.mailrewind.store.Keys;
 import org.mailrewind.store.StoredEmail.Usage;
 import org.mailrewind.store.StoredMailbox;
 
@@ -85,8 +84,7 @@ final class CutoverEmails {
         UsageDelta delta = deltas.get(emailId.value());
         boolean wasWritten = delta.releasePosition != 0;
         if (wasWritten) {
-            long hash = draft.emails.get(emailId).messageIdHash();
-            queue.withdrawRow(Keys.of(draft.id, Keys.MESSAGE_ID_HEADER, hash, emailId.value()));
+            queue.withdrawRow(draft.emails.getIndexKey(emailId, draft.emails.get(emailId)));
         }
         // The undo's pin keeps the horizon from stopping between this position and that of the Cutover.
         delta.releasePosition = draft.reader.getPosition() + 1;

@@ -2,9 +2,12 @@ package org.mailrewind.store.cutover;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FolderChangeKind;
 import org.mailrewind.model.proto.FolderRecord;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -13,6 +16,7 @@ import org.mailrewind.model.proto.LayoutEventKind;
 import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
+import org.mailrewind.store.FormerFolders;
 import org.mailrewind.store.MailboxHead;
 import org.mailrewind.store.StoredMailbox;
 
@@ -25,6 +29,7 @@ final class CutoverFolders {
     private final long timeMs;
     private final Map<Long, FolderDelta> deltas = new LinkedHashMap<>();
     private final Map<String, Long> newFolderIds = new HashMap<>();
+    private final Map<Long, String> newFolderNames = new HashMap<>();
     private final Map<String, Long> destinationIds = new HashMap<>();
     private long firstNewFolderId;
     private long reservedUidValidity;
@@ -51,7 +56,7 @@ final class CutoverFolders {
     FolderDelta getDelta(StoredMailbox mailbox, long folderId) {
         FolderDelta delta = deltas.get(folderId);
         if (delta == null) {
-            Folder folder = mailbox.folders.find(folderId);
+            Folder folder = findBaseFolder(mailbox, folderId);
             delta = new FolderDelta(folder != null ? folder : new Folder(folderId, "", 0), isStaged);
             deltas.put(folderId, delta);
         }
@@ -64,9 +69,16 @@ final class CutoverFolders {
             return true;
         }
         return deltas.entrySet().stream().anyMatch(entry -> {
-            Folder folder = mailbox.folders.find(entry.getKey());
+            Folder folder = findBaseFolder(mailbox, entry.getKey());
             return folder != null && entry.getValue().isOvertakenBy(folder);
         });
+    }
+
+    /** Returns the folder whose UIDs and MODSEQs the cutover continues under {@code folderId}, or null. */
+    private @Nullable Folder findBaseFolder(StoredMailbox mailbox, long folderId) {
+        Folder folder = mailbox.folders.find(folderId);
+        String name = folder == null ? newFolderNames.get(folderId) : null;
+        return name == null ? folder : new FormerFolders(mailbox).createSuccessor(folderId, name);
     }
 
     /**
@@ -94,7 +106,7 @@ final class CutoverFolders {
         createFolders(draft, folderRecords, record);
         List<Folder> changedFolders = applyDeltas(draft);
         for (FolderRecord folderRecord : folderRecords) {
-            applyRemovalOrSubscription(draft.folders, folderRecord, record);
+            applyRemovalOrSubscription(draft, folderRecord, record);
         }
         List<CutoverSeal.LinkedFolder> linkedFolders = new ArrayList<>(changedFolders.size());
         for (Folder folder : changedFolders) {
@@ -117,7 +129,9 @@ final class CutoverFolders {
             firstNewFolderId = mailbox.head.nextFolderId + (isStaged ? RESERVED_FOLDER_COUNT : 0);
         }
         long nextFolderId = firstNewFolderId + newFolderIds.size();
-        return newFolderIds.computeIfAbsent(name, _ -> nextFolderId);
+        long folderId = newFolderIds.computeIfAbsent(name, _ -> nextFolderId);
+        newFolderNames.put(folderId, name);
+        return folderId;
     }
 
     private void createFolders(StoredMailbox draft, List<FolderRecord> folderRecords, HistoryRecord.Builder record) {
@@ -126,6 +140,12 @@ final class CutoverFolders {
             // The gap keeps a live CREATE from changing the row of every staged folder.
             reservedUidValidity = Math.max(head.lastUidValidity, timeMs / 1000) + RESERVED_FOLDER_COUNT;
         }
+        Set<String> removedNames = new HashSet<>(0);
+        for (FolderRecord folderRecord : folderRecords) {
+            if (folderRecord.getKind() == FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED) {
+                removedNames.add(folderRecord.getName());
+            }
+        }
         for (FolderRecord folderRecord : folderRecords) {
             String name = folderRecord.getName();
             if (folderRecord.getKind() == FolderChangeKind.FOLDER_CHANGE_KIND_CREATED
@@ -133,9 +153,19 @@ final class CutoverFolders {
                 long folderId = resolveName(draft, name);
                 head.nextFolderId = Math.max(head.nextFolderId, folderId + 1);
                 head.lastUidValidity = Math.max(head.lastUidValidity, reservedUidValidity);
-                draft.folders.create(folderId, name, timeMs);
+                continueFormerFolder(draft, draft.folders.create(folderId, name, timeMs), removedNames);
                 addEvent(record, LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_CREATED, name);
             }
+        }
+    }
+
+    /** A renamed folder that outlasts the cutover keeps its identity, so {@code created} then has a new one. */
+    private void continueFormerFolder(StoredMailbox draft, Folder created, Set<String> removedNames) {
+        FormerFolders formerFolders = new FormerFolders(draft);
+        Folder successor = formerFolders.createSuccessor(created.id, created.name);
+        Folder predecessor = successor == null ? null : formerFolders.findPredecessor(successor);
+        if (successor != null && (predecessor == null || removedNames.contains(predecessor.name))) {
+            formerFolders.continueFolder(created, successor, timeMs);
         }
     }
 
@@ -159,12 +189,14 @@ final class CutoverFolders {
         return linkedFolders;
     }
 
-    private static void applyRemovalOrSubscription(
-            FolderTable folders, FolderRecord folderRecord, HistoryRecord.Builder record) {
+    private void applyRemovalOrSubscription(
+            StoredMailbox draft, FolderRecord folderRecord, HistoryRecord.Builder record) {
+        FolderTable folders = draft.folders;
         String name = folderRecord.getName();
         FolderChangeKind kind = folderRecord.getKind();
         boolean subscribes = kind == FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
         if (kind == FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED) {
+            new FormerFolders(draft).recordName(folders.get(name), timeMs);
             folders.remove(folders.get(name));
             addEvent(record, LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_REMOVED, name);
         } else if (kind != FolderChangeKind.FOLDER_CHANGE_KIND_CREATED && folders.isSubscribed(name) != subscribes) {

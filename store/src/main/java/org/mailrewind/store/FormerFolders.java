@@ -1,0 +1,135 @@
+package org.mailrewind.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.mailrewind.store.kv.Family.STATE;
+
+import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.store.kv.Decoder;
+import org.mailrewind.store.kv.Encoder;
+
+/**
+ * What clients may have cached under the names that folders have lost, from feature level 5. A cutover that creates such a
+ * name again continues its UIDVALIDITY and MAILBOXID, with higher UIDs and MODSEQs than any folder with that MAILBOXID has had.
+ */
+public final class FormerFolders {
+    /** Exceeds {@link HistoryTable#MAX_FOLLOWED_LINK_COUNT}, so that no change query follows links into the earlier folder. */
+    private static final long SKIPPED_MODSEQ_COUNT = 1 << 24;
+
+    /** A folder with a higher UIDNEXT may lack the UIDs for its returning messages. */
+    private static final long MAX_CONTINUED_UID_NEXT = Folder.MAX_UID - (1 << 26);
+
+    private record FormerName(long objectId, long uidValidity, boolean isIdAmbiguous, int gapCount) {}
+
+    /** The last folder that has had one MAILBOXID, and its counters when the row was written. */
+    private record Holder(long folderId, long uidNext, long highestModseq) {}
+
+    private final StoredMailbox mailbox;
+
+    public FormerFolders(StoredMailbox mailbox) {
+        this.mailbox = mailbox;
+    }
+
+    /** Must precede the renaming or removal of {@code folder}. */
+    public void recordName(Folder folder, long timeMs) {
+        if (!mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+            return;
+        }
+        Encoder name = new Encoder()
+                .putVarint(timeMs)
+                .putVarint(folder.objectId)
+                .putVarint(folder.uidValidity)
+                .putBoolean(folder.isIdAmbiguous)
+                .putVarint(folder.gapCount);
+        mailbox.rows.put(STATE, getNameKey(folder.name), name.build());
+        // A cutover that takes back a rename has already given the MAILBOXID to the folder with the earlier name.
+        Folder holder = findLiveHolder(folder.objectId);
+        putHolder(holder != null ? holder : folder, timeMs);
+    }
+
+    /** Raises the UIDVALIDITY of {@code folder} if clients may know its present name with a higher one, or with other UIDs. */
+    void renewUidValidity(Folder folder, long timeMs) {
+        FormerName former = findName(folder.name);
+        if (former != null
+                && (former.uidValidity() > folder.uidValidity
+                        || (former.uidValidity() == folder.uidValidity && former.objectId() != folder.objectId))) {
+            folder.uidValidity = mailbox.head.allocateUidValidity(timeMs);
+        }
+    }
+
+    /** Returns an empty folder with {@code id} that continues the last one with {@code name}, or null if that is unknown. */
+    public @Nullable Folder createSuccessor(long id, String name) {
+        FormerName former = findName(name);
+        // The entries that a gap has lost may have used any counter.
+        Holder holder =
+                former == null || former.gapCount() != mailbox.reader.listGaps().size()
+                        ? null
+                        : findHolder(former.objectId());
+        if (former == null || holder == null) {
+            return null;
+        }
+        Folder live = mailbox.folders.find(holder.folderId());
+        Folder successor = new Folder(id, name, former.uidValidity());
+        successor.objectId = former.objectId();
+        successor.isIdAmbiguous = former.isIdAmbiguous();
+        successor.uidNext = live != null ? live.getNextUnreservedUid() : holder.uidNext();
+        successor.highestModseq = (live != null ? live.highestModseq : holder.highestModseq()) + SKIPPED_MODSEQ_COUNT;
+        return successor.uidNext <= MAX_CONTINUED_UID_NEXT ? successor : null;
+    }
+
+    /** Returns the existing folder that has the MAILBOXID of {@code successor}, or null. */
+    public @Nullable Folder findPredecessor(Folder successor) {
+        return findLiveHolder(successor.objectId);
+    }
+
+    /** Gives the identity and counters of {@code successor} to the new folder {@code created}. */
+    public void continueFolder(Folder created, Folder successor, long timeMs) {
+        created.objectId = successor.objectId;
+        created.uidValidity = successor.uidValidity;
+        created.isIdAmbiguous = successor.isIdAmbiguous;
+        created.uidNext = successor.uidNext;
+        created.highestModseq = successor.highestModseq;
+        putHolder(created, timeMs);
+    }
+
+    private @Nullable Folder findLiveHolder(long objectId) {
+        Holder holder = findHolder(objectId);
+        return holder == null ? null : mailbox.folders.find(holder.folderId());
+    }
+
+    private @Nullable FormerName findName(String name) {
+        Decoder in = findRow(getNameKey(name));
+        return in == null ? null : new FormerName(in.readVarint(), in.readVarint(), in.readBoolean(), in.readInt());
+    }
+
+    private @Nullable Holder findHolder(long objectId) {
+        Decoder in = findRow(Keys.of(mailbox.id, Keys.FOLDER_HOLDER, objectId));
+        return in == null ? null : new Holder(in.readVarint(), in.readVarint(), in.readVarint());
+    }
+
+    /** Returns a decoder after the row's time. */
+    private @Nullable Decoder findRow(byte[] key) {
+        byte[] value = mailbox.rows.get(STATE, key);
+        if (value == null) {
+            return null;
+        }
+        Decoder in = new Decoder(value);
+        in.readVarint();
+        return in;
+    }
+
+    private void putHolder(Folder folder, long timeMs) {
+        Encoder value = new Encoder()
+                .putVarint(timeMs)
+                .putVarint(folder.id)
+                .putVarint(folder.getNextUnreservedUid())
+                .putVarint(folder.highestModseq);
+        mailbox.rows.put(STATE, Keys.of(mailbox.id, Keys.FOLDER_HOLDER, folder.objectId), value.build());
+    }
+
+    private byte[] getNameKey(String name) {
+        return Keys.start(mailbox.id, Keys.FORMER_NAME)
+                .putRaw(name.getBytes(UTF_8))
+                .build();
+    }
+}
