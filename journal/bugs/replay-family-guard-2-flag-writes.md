@@ -9,9 +9,18 @@
 **Fix.** A `Fetch`, or a `SetFlags` that leaves `\Deleted` alone and is not forwarded, starts no guard and changes no folder. From feature level 5 a live
 write of that kind, other than an opening, reads only its messages. Replay applies it in place (`FamilyTimeline.tryReplayLocally`).
 
-**What remains.** Moves, deletions, and the opening that ends a guard still visit the family.
+**Moves and deletions** were fixed later, without a second path through the rules:
 
-**Tests.** Two cases of `LargeFamilyTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,
+| Cost per verb | Now |
+| --- | --- |
+| Rule 11's counts, rule 8's test and the folder index read every message. | A family of 32 messages or more keeps counts by folder and email (`MessageGroups`). |
+| Every message was marked for the stage. | A family's result is compared once per catch-up (`TouchedMessages`). |
+| A live write read every row of a guarded family. | It stops at the first unnamed messages that show that the guard stays. |
+
+**What remains.** Replay still copies the family's array of references for each such verb. A cancelled verb, a `COPY` or forwarded write to a guarded family,
+and the one verb that ends its guard still visit every message.
+
+**Tests.** `LargeFamilyTest`, `MessageGroupsTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,
 `undo/write_to_large_guarded_family_is_slow.py`.
 
 **A regression of this fix,** found by seed 19,489 of `ReplayPropertyTest`. Rule 11 reads the plan's folders at the cutover, so a change of them marks each family

@@ -86,6 +86,7 @@ class Rule(Enum):
     SEVERAL_MESSAGES = auto()
     IMAGE_OUTSIDE_HOME = auto()
     IMAGE_OF_REMOVED_MESSAGE = auto()
+    IMAGE_FOLLOWS_COPY = auto()
     EXCESS_PREFERS_UNMATCHED = auto()
     DUPLICATE_LIMIT = auto()
     LIMIT_KEEPS_EXISTING_DUPLICATES = auto()
@@ -340,6 +341,21 @@ class FamilyTimeline:
             return
         elif verb.kind in REMOVALS:
             self.last_removed = message_id, self.messages.pop(message_id)
+            if message_id in self.saved_images and self.is_enabled(Rule.IMAGE_FOLLOWS_COPY):
+                self.transfer_image(message_id, message.content, {item.message_id for item in verb.named})
+
+    def transfer_image(self, removed_id: MessageId, content: int, named_ids: set[MessageId]) -> None:
+        """Rule 12: completes a move by COPY or APPEND to a disposal folder."""
+        copy_ids = [key for key, message in self.messages.items() if key > removed_id and key not in named_ids and key not in self.saved_images
+                    and message.content == content and message.folder in DISPOSAL_FOLDERS]
+        if copy_ids:
+            self.move_image(removed_id, max(copy_ids))
+
+    def move_image(self, old_id: MessageId, new_id: MessageId) -> None:
+        if old_id in self.saved_images:
+            self.saved_images[new_id] = self.saved_images.pop(old_id)
+        if old_id in self.removed_image_ids:
+            self.removed_image_ids = self.removed_image_ids - {old_id} | {new_id}
 
     def move_folder_contents(self, source: str, destination: str) -> None:
         for messages in (self.messages, self.saved_images):
@@ -374,10 +390,7 @@ class FamilyTimeline:
         unmatched_id = self.find_unmatched_id(item.content, item.observed_folder, live)
         if unmatched_id and self.is_enabled(Rule.SUBSTITUTION):
             self.messages[item.message_id] = self.messages.pop(unmatched_id)
-            if unmatched_id in self.saved_images:
-                self.saved_images[item.message_id] = self.saved_images.pop(unmatched_id)
-            if unmatched_id in self.removed_image_ids:
-                self.removed_image_ids = self.removed_image_ids - {unmatched_id} | {item.message_id}
+            self.move_image(unmatched_id, item.message_id)
         elif self.is_enabled(Rule.REINSTATEMENT):
             folder = item.observed_folder if has_content and item.observed_folder in folders else JUNK
             flags = {flag for message in self.messages.values() for flag in message.flags
@@ -405,7 +418,7 @@ class FamilyTimeline:
             if live_folders.get(message_id) != folder:
                 self.state.guard = self.state.guard or Guard(folder, SEEN in self.messages[message_id].flags)
                 was_removed = (verb.kind is Kind.CUTOVER and message_id in before.messages and message_id not in after.messages
-                               and bool(after.messages) and self.is_enabled(Rule.IMAGE_OF_REMOVED_MESSAGE))
+                               and bool(after.messages.keys() & before.messages.keys()) and self.is_enabled(Rule.IMAGE_OF_REMOVED_MESSAGE))
                 if (was_removed or (len(kept_folders) > 1 and self.is_enabled(Rule.SEVERAL_MESSAGES))
                         or (step.is_cancelled and folder != self.state.guard.home and self.is_enabled(Rule.IMAGE_OUTSIDE_HOME))):
                     self.saved_images[message_id] = self.messages[message_id]

@@ -103,6 +103,7 @@ class InvariantChecker:
         self.points: list[tuple[str, float]] = []
         self.operations: list[tuple[str, float, str]] = []
         self.undos: list[tuple[str, float]] = []
+        self.span_start_times: dict[str, float] = {}
 
     def expect(self, condition: object, check: str, user: User | None, detail: object) -> None:
         self.counts[check] += 1
@@ -173,11 +174,17 @@ class InvariantChecker:
                 return status
         except AdminError as refusal:
             error = refusal.body["error"]
-        is_expired = self.options.retention_seconds and any(text in error for text in ("oldest possible", "does not exist", "has been reclaimed"))
+        is_expired = self.may_have_expired(rewind, repair) and any(text in error for text in ("oldest possible", "does not exist", "has been reclaimed"))
         self.expect(is_expired or "matches no IMAP write" in error, "P7 REPLAY_SUCCEEDS", None, error)
         if undo_id:
             self.abort_undo(undo_id)
         return None
+
+    def may_have_expired(self, rewind: dict, repair: dict) -> bool:
+        """Returns whether the undo needs history that is older than the retention window, to which a shard's horizon can advance."""
+        start_times = dict(self.points)
+        oldest_time = min([start_times[rewind["to"]], *(self.span_start_times[undo_id] for undo_id in repair.get("revert_undos", []))])
+        return bool(self.options.retention_seconds) and time.monotonic() - oldest_time >= self.options.retention_seconds
 
     def abort_undo(self, undo_id: str) -> None:
         self.cluster.call_api("POST", "/undo/abort", {})
@@ -265,6 +272,7 @@ class InvariantChecker:
         status = self.cluster.wait_for_undo(status["id"])
         self.expect(status["state"] == "committed", "P7 UNDO_COMPLETES", None, status)
         self.undos.append((status["id"], time.monotonic()))
+        self.span_start_times[status["id"]] = min([self.points[index][1], *(self.span_start_times[undo_id] for undo_id in repair["revert_undos"])])
         for user, old_state, new_state, (delta, _) in zip(self.users, before, self.pool.map(self.read_state, self.users), previews):
             user.log.append(f"== {status['id']} quiet={is_quiet} {rewind['to']} covered={user.address in rewind.get('mailboxes', [user.address])} "
                             f"{repair}\n       {delta}")

@@ -2,6 +2,7 @@ package org.mailrewind.model;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public interface MailboxState {
      * take a scan, so only a forwarded deletion asks about one.
      */
     List<Message> listFamily(Message member);
+
+    /** Tests the messages of {@link #listFamily} until one satisfies {@code predicate}. {@code member} has a family id. */
+    default boolean hasFamilyMember(Message member, Predicate<Message> predicate) {
+        return listFamily(member).stream().anyMatch(predicate);
+    }
 
     boolean hasMessage(EmailId id);
 

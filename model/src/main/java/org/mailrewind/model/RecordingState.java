@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
@@ -99,6 +100,11 @@ public final class RecordingState implements MailboxState {
     @Override
     public List<Message> listFamily(Message member) {
         return live.listFamily(member);
+    }
+
+    @Override
+    public boolean hasFamilyMember(Message member, Predicate<Message> predicate) {
+        return live.hasFamilyMember(member, predicate);
     }
 
     @Override

@@ -46,8 +46,29 @@ class LargeFamilyTest extends ReplayScenario {
         assertThat(replay.computeDiff(mailbox)).isEqualTo(mailbox.computeDiff(mailbox.createFilterRepair(0, "INBOX")));
     }
 
-    @Test
-    void liveFlagWriteReadsNoOtherMessageOfAGuardedFamily() {
+    /** The family is large enough to be counted in groups. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayedMoveOrDeletionTouchesOnlyItsMessage(boolean deletes) {
+        mailbox.deliver("Junk");
+        for (int count = 1; count < 64; count *= 2) {
+            mailbox.log(TestVerbs.copyTo("Junk"), listJunkIds(count));
+        }
+        MessageId id = listJunkIds(64)[40];
+        MailboxReplay replay = mailbox.replay(mailbox.createFilterRepair(0, "INBOX"));
+        assertThat(replay.takeTouchedIds()).isNull();
+
+        mailbox.log(deletes ? TestVerbs.addFlags("\\Deleted") : TestVerbs.moveTo("Sent"), id);
+        mailbox.log(deletes ? TestVerbs.expunge() : TestVerbs.moveTo("Archive"), id);
+        mailbox.catchUp(replay);
+
+        assertThat(replay.takeTouchedIds()).containsExactly(id.value());
+        assertThat(replay.computeDiff(mailbox)).isEqualTo(mailbox.computeDiff(mailbox.createFilterRepair(0, "INBOX")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liveWriteLoadsNoGuardedFamilyThatKeepsOtherMessages(boolean moves) {
         MessageId id = deliverWithCopies();
         repairFilter("INBOX");
         Guard guard = mailbox.state.getMessage(id).guard();
@@ -63,7 +84,8 @@ class LargeFamilyTest extends ReplayScenario {
                 observed,
                 HistoryRecord.newBuilder()
                         .setPosition(100)
-                        .setVerb(TestVerbs.addFlags("label").addMessages(mailbox.nameMessage(id))));
+                        .setVerb((moves ? TestVerbs.moveTo("Trash") : TestVerbs.addFlags("label"))
+                                .addMessages(mailbox.nameMessage(id))));
 
         assertThat(methodNames).contains("putMessage").doesNotContain("listFamily");
         assertThat(mailbox.state.getMessage(id).guard()).isEqualTo(guard);

@@ -47,6 +47,11 @@ final class RandomHistory {
         traffic = new RandomTraffic(mailbox, random);
     }
 
+    void checkUndoCyclesWithoutTrie() {
+        mailbox.trie = null;
+        checkUndoCycles();
+    }
+
     void checkUndoCyclesWithConfirmSeen() {
         traffic.logsConfirmSeen = true;
         checkUndoCycles();

@@ -16,6 +16,11 @@ class ReplayPropertyTest {
     }
 
     @Test
+    void keepsInvariantsWithoutTheFamilyTrie() {
+        checkHistories(RandomHistory::checkUndoCyclesWithoutTrie, Math.ceilDiv(HISTORY_COUNT, 5));
+    }
+
+    @Test
     void keepsInvariantsWhenFoldersAreMarkedRead() {
         checkHistories(RandomHistory::checkUndoCyclesWithConfirmSeen);
     }
@@ -29,6 +34,7 @@ class ReplayPropertyTest {
     @ValueSource(longs = {957, 7524, 19_489, 410_354, 608_713, 1_315_889})
     void keepsInvariantsForSeedsThatOnceFailed(long seed) {
         new RandomHistory(seed).checkUndoCycles();
+        new RandomHistory(seed).checkUndoCyclesWithoutTrie();
     }
 
     @Test
@@ -37,7 +43,11 @@ class ReplayPropertyTest {
     }
 
     private static void checkHistories(Consumer<RandomHistory> check) {
-        for (long seed = FIRST_SEED; seed < FIRST_SEED + HISTORY_COUNT; seed++) {
+        checkHistories(check, HISTORY_COUNT);
+    }
+
+    private static void checkHistories(Consumer<RandomHistory> check, int historyCount) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + historyCount; seed++) {
             RandomHistory history = new RandomHistory(seed);
             try {
                 check.accept(history);

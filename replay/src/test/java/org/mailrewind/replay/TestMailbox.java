@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.ClientAddresses;
 import org.mailrewind.model.ClientNetworks;
 import org.mailrewind.model.EmailId;
@@ -58,7 +59,9 @@ final class TestMailbox implements ReplaySource, RepairFilter {
     long visitedMessageCount;
     long historyScanCount;
 
-    private final FamilyTrie trie = new FamilyTrie();
+    /** Null makes each replay run the rules for every family. */
+    @Nullable
+    FamilyTrie trie = new FamilyTrie();
 
     /** The emails that have the bytes of an earlier one. */
     private final Map<EmailId, EmailId> originalsByEmail = new HashMap<>();

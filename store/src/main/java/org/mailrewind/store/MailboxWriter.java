@@ -14,12 +14,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MailboxState;
 import org.mailrewind.model.Message;
@@ -580,6 +582,11 @@ public final class MailboxWriter extends StoredMailbox {
                     : Objects.requireNonNull(findForwardedFamilies(finder).get(member.emailId()));
             family.forEach(message -> cachedMessages.putIfAbsent(message.id(), message));
             return family.stream().map(this::readMessage).toList();
+        }
+
+        @Override
+        public boolean hasFamilyMember(Message member, Predicate<Message> predicate) {
+            return messages.hasFamilyMember(Guard.getFamilyId(member), other -> predicate.test(toMessage(other)));
         }
 
         @Override

@@ -132,6 +132,19 @@ public final class MessageTable {
         return ids;
     }
 
+    /** Tests the messages of {@link #listFamilyMessageIds} until one satisfies {@code predicate}. */
+    boolean hasFamilyMember(long familyId, Predicate<StoredMessage> predicate) {
+        try (Cursor cursor = rows.scanPrefix(STATE, Keys.of(mailbox, Keys.FAMILY_MEMBER, familyId))) {
+            while (cursor.next()) {
+                StoredMessage member = find(new MessageId(readSecondField(cursor)));
+                if (member != null && predicate.test(member)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns whether a Copy has named the message through a retired UID since the cutover {@code lastCutover}. */
     public boolean hasForwardedCopy(MessageId id, long lastCutover) {
         return readMarkCutover(Keys.FORWARDED_COPY, id) == lastCutover;

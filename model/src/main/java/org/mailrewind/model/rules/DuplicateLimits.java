@@ -32,8 +32,8 @@ final class DuplicateLimits {
         if (limits.isEmpty() && live.getMessageCount() <= 1) {
             return NONE;
         }
-        Map<Key, Integer> next = countMessages(live, _ -> true, context);
-        Map<Key, Integer> counts = countMessages(family, _ -> true, context);
+        Map<Key, Integer> next = countAllMessages(live, context);
+        Map<Key, Integer> counts = countAllMessages(family, context);
         limits.forEach((key, limit) -> next.merge(key, Math.min(limit, counts.getOrDefault(key, 0)), Math::max));
         next.values().removeIf(limit -> limit <= 1);
         return next.isEmpty() ? NONE : new DuplicateLimits(next);
@@ -73,6 +73,17 @@ final class DuplicateLimits {
     private static @Nullable String findFolder(Family family, MessageId id) {
         Message message = family.findMessage(id);
         return message == null ? null : message.folder();
+    }
+
+    private static Map<Key, Integer> countAllMessages(Family family, RuleContext context) {
+        MessageGroups groups = family.getGroups();
+        if (groups == null) {
+            return countMessages(family, _ -> true, context);
+        }
+        Map<Key, Integer> counts = new HashMap<>();
+        groups.counts.forEach((group, count) ->
+                counts.merge(new Key(group.folder(), context.getContentId(group.emailId())), count, Integer::sum));
+        return counts;
     }
 
     private static Map<Key, Integer> countMessages(Family family, Predicate<Message> isCounted, RuleContext context) {

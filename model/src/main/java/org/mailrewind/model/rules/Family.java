@@ -5,8 +5,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
@@ -27,11 +30,17 @@ public final class Family {
         }
     }
 
+    /** A smaller family is cheaper to scan than to count. */
+    static final int MIN_GROUPED_MESSAGE_COUNT = 32;
+
     /** In ascending order of id. Most families have one message, and a replay holds two instances for each. */
     private Message[] messages;
 
     private int messageCount;
     private @Nullable Guard guard;
+
+    /** Null until the family has had {@link #MIN_GROUPED_MESSAGE_COUNT} messages. */
+    private @Nullable MessageGroups groups;
 
     public Family() {
         messages = new Message[1];
@@ -42,6 +51,7 @@ public final class Family {
         messages = members.toArray(Message[]::new);
         messageCount = messages.length;
         Arrays.sort(messages, Comparator.comparing(Message::id));
+        rebuildGroups();
         loadStoredGuard();
     }
 
@@ -49,6 +59,7 @@ public final class Family {
         messages = Arrays.copyOf(other.messages, Math.max(1, other.messageCount));
         messageCount = other.messageCount;
         guard = other.guard;
+        groups = other.groups == null ? null : new MessageGroups(other.groups);
     }
 
     public Family createCopy() {
@@ -86,13 +97,23 @@ public final class Family {
             }
             System.arraycopy(messages, index, messages, index + 1, messageCount - index);
             messageCount++;
+        } else if (groups != null) {
+            groups.removeMessage(messages[index]);
         }
         messages[index] = message;
+        if (groups != null) {
+            groups.addMessage(message);
+        } else {
+            rebuildGroups();
+        }
     }
 
     public void removeMessage(MessageId id) {
         int index = findIndex(id);
         if (index >= 0) {
+            if (groups != null) {
+                groups.removeMessage(messages[index]);
+            }
             messageCount--;
             System.arraycopy(messages, index + 1, messages, index, messageCount - index);
             Arrays.fill(messages, messageCount, messageCount + 1, null);
@@ -100,7 +121,54 @@ public final class Family {
     }
 
     public boolean hasKeptMessage() {
-        return hasMatchingMessage(Message::isKept);
+        return groups == null
+                ? hasMatchingMessage(Message::isKept)
+                : groups.counts.keySet().stream().anyMatch(MessageGroups.Key::isKept);
+    }
+
+    int countKeptMessages() {
+        int count = 0;
+        if (groups != null) {
+            for (Map.Entry<MessageGroups.Key, Integer> group : groups.counts.entrySet()) {
+                count += group.getKey().isKept() ? group.getValue() : 0;
+            }
+            return count;
+        }
+        for (int index = 0; index < messageCount; index++) {
+            count += messages[index].isKept() ? 1 : 0;
+        }
+        return count;
+    }
+
+    boolean hasMessageInDisposalFolder() {
+        return groups == null
+                ? hasMatchingMessage(message -> DisposalFolders.contains(message.folder()))
+                : groups.counts.keySet().stream().anyMatch(key -> DisposalFolders.contains(key.folder()));
+    }
+
+    /** Returns null for a small family. The caller must not change the result. */
+    @Nullable
+    MessageGroups getGroups() {
+        return groups;
+    }
+
+    /** Visits the folder of each message and the home of the guard that it carries, possibly several times. */
+    public void visitFolders(Consumer<String> visitor) {
+        if (groups != null) {
+            groups.counts.keySet().forEach(key -> visitFolders(key.folder(), key.home(), visitor));
+            return;
+        }
+        for (int index = 0; index < messageCount; index++) {
+            Guard carried = messages[index].guard();
+            visitFolders(messages[index].folder(), carried == null ? null : carried.home(), visitor);
+        }
+    }
+
+    private static void visitFolders(String folder, @Nullable String home, Consumer<String> visitor) {
+        visitor.accept(folder);
+        if (home != null) {
+            visitor.accept(home);
+        }
     }
 
     boolean hasMatchingMessage(Predicate<Message> predicate) {
@@ -155,13 +223,22 @@ public final class Family {
                 merged[mergedCount++] = messages[index++];
             }
             if (index < messageCount && messages[index].id().equals(addition.id())) {
+                if (groups != null) {
+                    groups.removeMessage(messages[index]);
+                }
                 index++;
+            }
+            if (groups != null) {
+                groups.addMessage(addition);
             }
             merged[mergedCount++] = addition;
         }
         System.arraycopy(messages, index, merged, mergedCount, messageCount - index);
         messageCount = mergedCount + messageCount - index;
         messages = Arrays.copyOf(merged, messageCount);
+        if (groups == null) {
+            rebuildGroups();
+        }
     }
 
     public @Nullable Guard getGuard() {
@@ -175,6 +252,9 @@ public final class Family {
     /** Sets the guard to the one that the messages carry. */
     public void loadStoredGuard() {
         guard = null;
+        if (groups != null && groups.counts.keySet().stream().allMatch(key -> key.home() == null)) {
+            return;
+        }
         for (int index = 0; index < messageCount && guard == null; index++) {
             guard = messages[index].guard();
         }
@@ -226,6 +306,14 @@ public final class Family {
             if (messages[index].folder().equals(source)) {
                 messages[index] = messages[index].withFolder(destination);
             }
+        }
+        rebuildGroups();
+    }
+
+    private void rebuildGroups() {
+        groups = messageCount < MIN_GROUPED_MESSAGE_COUNT ? null : new MessageGroups();
+        for (int index = 0; index < messageCount && groups != null; index++) {
+            groups.addMessage(messages[index]);
         }
     }
 

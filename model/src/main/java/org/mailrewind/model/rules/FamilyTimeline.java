@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
 import org.mailrewind.model.FolderNames;
+import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
@@ -33,6 +34,9 @@ public final class FamilyTimeline {
     /** Rule 13's emails, or null without any. */
     private @Nullable Set<EmailId> revokedIds;
 
+    /** The kept messages of revoked emails as they were live before a cancelled verb took them from their folder, or null without any. */
+    private @Nullable Family displacedMessages;
+
     /** Takes ownership of {@code family}. */
     FamilyTimeline(Family family) {
         this.family = family;
@@ -57,13 +61,41 @@ public final class FamilyTimeline {
         revokedIds.add(id);
     }
 
-    /** Rule 13: a later import that is in force has found the email, so it gets its messages of {@code live} back. */
+    /** Rule 13: a later import that is in force has found the email, so it gets its messages of {@code live} back, less the cancelled moves and deletions. */
     public void confirmImport(EmailId id, Family live, RuleContext context) {
         if (revokedIds != null && revokedIds.remove(id)) {
-            for (Message message : live.listMessages()) {
-                if (message.emailId().equals(id)) {
-                    family.putMessage(
-                            context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.INBOX));
+            restoreMessages(id, live, context);
+            if (displacedMessages != null) {
+                restoreMessages(id, displacedMessages, context);
+                Guards.startIfDifferent(family, new Family(), live, live);
+            }
+        }
+    }
+
+    private void restoreMessages(EmailId id, Family source, RuleContext context) {
+        for (Message message : source.listMessages()) {
+            if (message.emailId().equals(id)) {
+                family.putMessage(
+                        context.hasFolder(message.folder()) ? message : message.withFolder(FolderNames.INBOX));
+            }
+        }
+    }
+
+    /** Follows what a record does live to the messages of revoked emails, which this timeline lacks. */
+    private void trackDisplacedMessages(FamilyVerb verb, boolean isCancelled, Family before, Family after) {
+        for (FamilyVerb.Operand operand : verb.operands()) {
+            Message message = before.findMessage(operand.id());
+            if (message == null || !isRevoked(message.emailId())) {
+                continue;
+            }
+            if (!isCancelled) {
+                if (displacedMessages != null && verb.verb().hasMove()) {
+                    displacedMessages.removeMessage(message.id());
+                }
+            } else if (message.isKept() && !message.folder().equals(after.findKeptFolder(message.id()))) {
+                displacedMessages = displacedMessages != null ? displacedMessages : new Family();
+                if (!displacedMessages.hasMessage(message.id())) {
+                    displacedMessages.putMessage(message);
                 }
             }
         }
@@ -85,6 +117,21 @@ public final class FamilyTimeline {
         }
         if (lastRemoved != null) {
             visitor.accept(lastRemoved);
+        }
+    }
+
+    /** Visits the folders and homes of {@link #visitRetainedMessages}, and the home of the guard. */
+    public void visitFolders(Consumer<String> visitor) {
+        family.visitFolders(visitor);
+        if (savedImages != null) {
+            savedImages.visitFolders(visitor);
+        }
+        if (lastRemoved != null) {
+            new Family(List.of(lastRemoved)).visitFolders(visitor);
+        }
+        Guard guard = family.getGuard();
+        if (guard != null) {
+            visitor.accept(guard.home());
         }
     }
 
@@ -111,6 +158,9 @@ public final class FamilyTimeline {
             Family after,
             RuleContext context) {
         Verb action = verb.verb();
+        if (revokedIds != null) {
+            trackDisplacedMessages(verb, isCancelled, before, after);
+        }
         boolean canStartGuard = isCancelled || action.hasCutover() || action.hasDeliver();
         Family previous = canStartGuard ? family.createCopy() : null;
         boolean hadKeptMessage = deletesEdition || family.hasKeptMessage();
@@ -183,6 +233,9 @@ public final class FamilyTimeline {
         boolean namesAllKept = family.getGuard() != null && Guards.namesAllKept(verb, family, live);
         SavedImages.dropHandledImages(this, verb);
         new VerbEffects(this, verb, live, context).applyVerb();
+        if (savedImages != null && Verbs.isRemoval(verb.verb())) {
+            SavedImages.transferImages(this, verb, context);
+        }
         if (Guards.isEndedBy(verb, family, live, namesAllKept)) {
             family.setGuard(null);
         }

@@ -120,7 +120,7 @@ final class Guards {
         return messages.getFirst();
     }
 
-    private static boolean isInboxOrHome(String folder, Guard guard) {
+    static boolean isInboxOrHome(String folder, Guard guard) {
         return folder.equals(FolderNames.INBOX) || folder.equals(guard.resolveHome());
     }
 
@@ -130,11 +130,10 @@ final class Guards {
     }
 
     private static boolean containsAllKept(Set<MessageId> ids, Family family) {
-        for (Message message : family.listMessages()) {
-            if (!ids.contains(message.id()) && message.isKept()) {
-                return false;
-            }
+        int keptCount = 0;
+        for (MessageId id : ids) {
+            keptCount += family.findKeptFolder(id) != null ? 1 : 0;
         }
-        return true;
+        return keptCount == family.countKeptMessages();
     }
 }

@@ -2,9 +2,14 @@ package org.mailrewind.model.rules;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Deliveries;
 import org.mailrewind.model.Deliveries.Placement;
@@ -123,23 +128,33 @@ public final class LiveVerbs implements RuleContext {
         for (int ordinal = 0; ordinal < verb.getMessagesCount(); ordinal++) {
             Message message = getNamedMessage(verb.getMessages(ordinal));
             Operand operand = Operand.of(verb, ordinal, message);
-            FamilyUpdate update = applyRules(new Family(List.of(message)), List.of(operand));
-            new FamilyUpdate(update.verb(), update.before(), update.after(), message.guard(), null)
-                    .writeOperand(state, operand);
+            applyWithoutGuard(message, operand).writeOperand(state, operand);
         }
     }
 
     private void applyToNamedFamilies() {
         List<LoadedFamily> families = new ArrayList<>(0);
         Map<MessageId, LoadedFamily> familiesByMember = new HashMap<>(0);
+        Set<Long> stableFamilyIds = new HashSet<>(0);
         // A named message can belong to the family of a later one, so all families are loaded before any change.
         List<Message> messages = new ArrayList<>(verb.getMessagesCount());
+        Set<MessageId> namedIds = null;
         for (NamedMessage named : verb.getMessagesList()) {
             Message message = getNamedMessage(named);
             messages.add(message);
+            long familyId = Guard.getFamilyId(message);
+            if (familyId != 0 && !familiesByMember.containsKey(message.id()) && !stableFamilyIds.contains(familyId)) {
+                namedIds = namedIds != null ? namedIds : collectNamedIds();
+                if (keepsGuard(message, namedIds)) {
+                    stableFamilyIds.add(familyId);
+                }
+            }
+            if (stableFamilyIds.contains(familyId)) {
+                continue;
+            }
             boolean startsGuard =
                     named.getForwarded() && message.guard() == null && message.isKept() && Verbs.isDeletion(verb);
-            if ((startsGuard || Guard.getFamilyId(message) != 0) && !familiesByMember.containsKey(message.id())) {
+            if ((startsGuard || familyId != 0) && !familiesByMember.containsKey(message.id())) {
                 List<Message> members = state.listFamily(message).stream()
                         .filter(member -> !familiesByMember.containsKey(member.id()))
                         .toList();
@@ -156,6 +171,53 @@ public final class LiveVerbs implements RuleContext {
         writeInOrder(messages, familiesByMember);
     }
 
+    private Set<MessageId> collectNamedIds() {
+        return verb.getMessagesList().stream()
+                .map(named -> new MessageId(named.getMessageId()))
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Returns whether the guard of the family of {@code member} certainly stays as it is and returns nothing. That needs a
+     * kept message, a second one, and one of the email with the family's id, none of which is in {@code namedIds}.
+     */
+    private boolean keepsGuard(Message member, Set<MessageId> namedIds) {
+        Guard guard = Objects.requireNonNull(member.guard());
+        String destination = Verbs.findDestination(verb);
+        if (!rules.isAtLeast(RulesVersion.V5)
+                || verb.hasCopy()
+                || verb.hasAppend()
+                || Verbs.isOpening(verb)
+                || (destination != null && Guards.isInboxOrHome(destination, guard))
+                || verb.getMessagesList().stream().anyMatch(NamedMessage::getForwarded)) {
+            return false;
+        }
+        class RemainingMembers implements Predicate<Message> {
+            int count;
+            boolean hasKeptMessage;
+            boolean hasFirstEmail;
+
+            @Override
+            public boolean test(Message other) {
+                if (!namedIds.contains(other.id())) {
+                    count++;
+                    hasKeptMessage |= other.isKept();
+                    hasFirstEmail |= other.emailId().value() == guard.familyId();
+                }
+                return count > 1 && hasKeptMessage && hasFirstEmail;
+            }
+        }
+        return state.hasFamilyMember(member, new RemainingMembers());
+    }
+
+    /** Applies the verb to {@code message} alone, which keeps the guard that it carries. */
+    private FamilyUpdate applyWithoutGuard(Message message, Operand operand) {
+        Family family = new Family(List.of(message));
+        family.setGuard(null);
+        FamilyUpdate update = applyRules(family, List.of(operand));
+        return new FamilyUpdate(update.verb(), update.before(), update.after(), message.guard(), null);
+    }
+
     /** Writes the named messages and their copies in the verb's order, because the store assigns UIDs in the order of writes. */
     private void writeInOrder(List<Message> messages, Map<MessageId, LoadedFamily> familiesByMember) {
         Map<Family, FamilyUpdate> updatesByFamily = new LinkedHashMap<>(0);
@@ -163,9 +225,15 @@ public final class LiveVerbs implements RuleContext {
             Message message = messages.get(ordinal);
             Operand operand = Operand.of(verb, ordinal, message);
             LoadedFamily loaded = familiesByMember.get(message.id());
-            FamilyUpdate update = loaded == null
-                    ? applyRules(new Family(List.of(message)), List.of(operand))
-                    : updatesByFamily.computeIfAbsent(loaded.family(), family -> applyRules(family, loaded.operands()));
+            FamilyUpdate update;
+            if (loaded != null) {
+                update = updatesByFamily.computeIfAbsent(
+                        loaded.family(), family -> applyRules(family, loaded.operands()));
+            } else if (Guard.getFamilyId(message) != 0) {
+                update = applyWithoutGuard(message, operand);
+            } else {
+                update = applyRules(new Family(List.of(message)), List.of(operand));
+            }
             update.writeOperand(state, operand);
         }
         updatesByFamily.values().forEach(update -> update.writeUnnamedMessages(state));

@@ -1,8 +1,12 @@
 package org.mailrewind.model.rules;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.mailrewind.model.DisposalFolders;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Message;
@@ -37,11 +41,11 @@ final class SavedImages {
                         > 1;
         String home = Objects.requireNonNull(family.getGuard()).resolveHome();
         needsImages |= isCancelled && !differing.getFirst().folder().equals(home);
+        // A Cutover that leaves only other ids has taken back a move by COPY, or applied one.
+        boolean keptMessageLive =
+                isCutover && liveAfter.hasMatchingMessage(message -> liveBefore.hasMessage(message.id()));
         for (Message message : differing) {
-            if (isCutover
-                    && !liveAfter.isEmpty()
-                    && liveBefore.hasMessage(message.id())
-                    && !liveAfter.hasMessage(message.id())) {
+            if (keptMessageLive && liveBefore.hasMessage(message.id()) && !liveAfter.hasMessage(message.id())) {
                 if (timeline.removedImageIds == null) {
                     timeline.removedImageIds = new HashSet<>(2);
                 }
@@ -72,6 +76,36 @@ final class SavedImages {
         }
         if (timeline.removedImageIds != null && timeline.removedImageIds.remove(oldId)) {
             timeline.removedImageIds.add(operand.id());
+        }
+    }
+
+    /** Completes moves by COPY or APPEND: the image of each message that {@code removal} has removed passes to a copy in a disposal folder. */
+    static void transferImages(FamilyTimeline timeline, FamilyVerb removal, RuleContext context) {
+        Family images = timeline.savedImages;
+        if (images == null || !timeline.family.hasMessageInDisposalFolder()) {
+            return;
+        }
+        Map<Long, List<Message>> copiesByContentId = null;
+        for (Operand operand : removal.operands()) {
+            if (!images.hasMessage(operand.id()) || timeline.family.hasMessage(operand.id())) {
+                continue;
+            }
+            if (copiesByContentId == null) {
+                Set<MessageId> namedIds = removal.collectNamedIds();
+                copiesByContentId = timeline.family.listMessages().stream()
+                        .filter(message -> DisposalFolders.contains(message.folder())
+                                && !namedIds.contains(message.id())
+                                && !images.hasMessage(message.id()))
+                        .collect(Collectors.groupingBy(
+                                message -> context.getContentId(message.emailId()),
+                                Collectors.toCollection(ArrayList::new)));
+            }
+            List<Message> copies = copiesByContentId.getOrDefault(context.getContentId(operand.emailId()), List.of());
+            if (!copies.isEmpty() && copies.getLast().id().compareTo(operand.id()) > 0) {
+                Message copy = copies.removeLast();
+                replaceIds(
+                        timeline, operand.id(), new Operand(copy.id(), copy.emailId(), 0, copy.folder(), false, false));
+            }
         }
     }
 

@@ -1,7 +1,6 @@
 package org.mailrewind.replay.family;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -171,9 +170,9 @@ public final class Families {
 
     /** Returns the email id of each message of the families that have changed since the last call, or null for the first call. */
     public @Nullable Long2LongMap takeTouchedMessages() {
-        Long2LongMap messages = table.touchedMessages;
-        table.touchedMessages = new Long2LongOpenHashMap(0);
-        return messages;
+        TouchedMessages messages = table.touchedMessages;
+        table.touchedMessages = new TouchedMessages();
+        return messages == null ? null : messages.computeEmailIds(context);
     }
 
     public ChangeReasons getReasons() {

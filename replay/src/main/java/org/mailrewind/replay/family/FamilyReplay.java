@@ -230,16 +230,8 @@ final class FamilyReplay {
 
     /** Visits each folder on which a RenameFolder, DeleteFolder or ConfirmSeen can concern the family. */
     void visitFolders(Consumer<String> visitor) {
-        visitMessages(message -> {
-            visitor.accept(message.folder());
-            if (message.guard() != null) {
-                visitor.accept(message.guard().home());
-            }
-        });
-        Guard guard = timeline.getFamily().getGuard();
-        if (guard != null) {
-            visitor.accept(guard.home());
-        }
+        live.visitFolders(visitor);
+        timeline.visitFolders(visitor);
     }
 
     /** Takes over the protection that an earlier release gave, unless the present rules have replayed its cause. */

@@ -1,7 +1,6 @@
 package org.mailrewind.replay.family;
 
 import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -44,9 +43,9 @@ final class FamilyTable {
     /** Includes every family that uses each folder. It is built for the first verb that acts on a whole folder. */
     private @Nullable Map<String, Set<FamilyReplay>> familiesByFolder;
 
-    /** The email id of each message whose change record may have changed, or null if they are not collected. */
+    /** Null if they are not collected. */
     @Nullable
-    Long2LongMap touchedMessages;
+    TouchedMessages touchedMessages;
 
     private long recordPosition;
 
@@ -168,9 +167,16 @@ final class FamilyTable {
                 markTouched(part.images);
                 return;
             }
-            markTouched(part.family);
+            TouchedMessages touched = touchedMessages;
+            if (touched != null) {
+                touched.prepareRecord(part.family, context);
+            }
+            context.touchedMessages = touched;
             part.family.replayRecord(record, part, cancellingUndo, context);
-            markTouched(part.family);
+            context.touchedMessages = null;
+            if (touched != null) {
+                touched.finishRecord(part.family, part.images);
+            }
         }
         indexFolders(part.family);
         indexEdition(part.family);
@@ -297,17 +303,14 @@ final class FamilyTable {
     }
 
     private void markTouched(List<MessageImages> changed) {
-        Long2LongMap touched = touchedMessages;
-        if (touched != null) {
-            changed.forEach(images -> touched.put(images.getMessageId(), images.getEmailId()));
+        if (touchedMessages != null) {
+            touchedMessages.addImages(changed);
         }
     }
 
     private void markTouched(FamilyReplay family) {
-        Long2LongMap touched = touchedMessages;
-        if (touched != null) {
-            family.visitMessages(message ->
-                    touched.put(message.id().value(), message.emailId().value()));
+        if (touchedMessages != null) {
+            touchedMessages.addFamily(family);
         }
     }
 }

@@ -30,6 +30,10 @@ final class ReplayContext implements RuleContext {
     /** Set while {@link MemoizedFamilies} replays steps, which have no positions. */
     boolean assumesFoldersExist;
 
+    /** Receives each message of the current record whose reason an event can change, or is null. */
+    @Nullable
+    TouchedMessages touchedMessages;
+
     private final Map<String, String> folderNames = new HashMap<>(0);
     private long position;
     private Family family = new Family();
@@ -76,7 +80,11 @@ final class ReplayContext implements RuleContext {
     @Override
     public void reportEvent(MessageId id, Event event) {
         reasons.recordEvent(id, event, position);
-        changedVerdicts.recordEvent(Objects.requireNonNull(family.findMessage(id)), event);
+        Message message = Objects.requireNonNull(family.findMessage(id));
+        changedVerdicts.recordEvent(message, event);
+        if (touchedMessages != null) {
+            touchedMessages.addMessage(message);
+        }
     }
 
     @Override

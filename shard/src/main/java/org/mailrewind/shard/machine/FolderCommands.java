@@ -24,6 +24,7 @@ import org.mailrewind.model.proto.Subscribe;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.machine.Selector.KeywordLimit;
 import org.mailrewind.shard.machine.Selector.Page;
+import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.Folder;
 import org.mailrewind.store.FolderTable;
 import org.mailrewind.store.UidIndex;
@@ -148,18 +149,18 @@ final class FolderCommands {
                 .build();
     }
 
-    /** The user may believe the folder to be empty. One page is examined, which bounds the time in the apply thread. */
+    /** The user may believe the folder to be empty. The apply thread's scan is bounded, and a folder with more recent messages is refused too. */
     private void checkNoRepairedMail(Folder folder) {
         if (log.mailbox().getLastCutover() != 0
-                && Selector.selectPresent(
-                                log.mailbox(),
-                                folder.getId(),
-                                UidSet.ALL.startingAt(Math.max(1, folder.getFirstRecentUid())),
-                                KeywordLimit.of(log))
-                        .messages()
-                        .stream()
-                        .map(selected -> selected.message().guard())
-                        .anyMatch(guard -> guard != null && guard.homeFolderId() == folder.getId())) {
+                && (folder.getRecentCount() > FamilyFinder.MAX_SCANNED_ROW_COUNT
+                        || !log.mailbox()
+                                .getMessages()
+                                .visit(
+                                        folder.getId(),
+                                        Math.max(1, folder.getFirstRecentUid()),
+                                        Folder.MAX_UID,
+                                        message -> message.guard() == null
+                                                || message.guard().homeFolderId() != folder.getId()))) {
             throw new RefusedException(
                     FailureCode.FAILURE_CODE_NOT_PERMITTED,
                     "a repair has put mail into this folder; open the folder, or repeat the command to delete that mail too");

@@ -239,6 +239,25 @@ class FamilyLinksTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("Drafts: shared", "Sent: shared");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmedEmailLeavesTheFolderOfACancelledMove(boolean emptiesTrash) {
+        MailboxRequest.Builder shared = upload("Archive", "shared").clearClientAddress();
+        shared.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(shared.setOperationId(1));
+        call(Requests.move(selectAll("Archive"), "Trash").setClientAddress(CLIENT));
+        startImport(2);
+        call(shared.setOperationId(2));
+        if (emptiesTrash) {
+            emptyFolder("Trash");
+        }
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1).addCancelledClients(CLIENT));
+
+        assertThat(listMessages()).containsExactly("Archive: shared");
+    }
+
     @Test
     void importStoresAnEmailAgainIfAllItsMessagesAreMarked() {
         MailboxRequest.Builder request = upload("Archive", "contract");

@@ -1,11 +1,13 @@
 package org.mailrewind.shard.undo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.mailrewind.shard.machine.Requests.ADDRESS;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mailrewind.client.MailboxClient;
 import org.mailrewind.client.UidSet;
 import org.mailrewind.client.proto.FolderChanges;
 import org.mailrewind.client.proto.FolderStatus;
@@ -16,7 +18,7 @@ import org.mailrewind.shard.machine.IndexChecker;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.query.ChangeQuery;
 
-/** A folder name keeps its UIDVALIDITY across an undo, and never gets a lower one. */
+/** Renaming and deleting folders around an undo. A name keeps its UIDVALIDITY, and never gets a lower one. */
 class FolderIdentityTest extends UndoFixture {
     private static final String INTRUDER = "192.0.2.66";
 
@@ -74,6 +76,21 @@ class FolderIdentityTest extends UndoFixture {
         call(Requests.renameFolder("Old", "Work"));
 
         assertThat(getStatus("Work").getUidValidity()).isGreaterThan(newer.getUidValidity());
+    }
+
+    @Test
+    void deletionIsRefusedForRepairedMailBeyondTheFirstPage() {
+        createFolder("Work", 1);
+        while (getStatus("Work").getMessageCount() <= MailboxClient.PAGE_MESSAGE_COUNT) {
+            call(Requests.copy(selectAll("Work"), "Work"));
+        }
+        activateFilter("fileinto \"Junk\";");
+        deliverEmail("misfiled");
+        runUndo(createFilterRepair("fileinto \"Work\";"));
+        MailboxRequest.Builder deletion = Requests.deleteFolder("Work");
+        deletion.getDeleteFolderBuilder().setSparesRepairedMail(true);
+
+        assertThatThrownBy(() -> call(deletion)).hasMessageContaining("a repair has put mail");
     }
 
     /** A client with the cache {@code before} must learn that its UIDs are gone, and of every new one. */

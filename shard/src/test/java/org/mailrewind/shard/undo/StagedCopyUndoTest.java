@@ -65,10 +65,13 @@ class StagedCopyUndoTest extends UndoFixture {
         copyFolder("Sent", "Archive");
 
         for (String folder : List.of("Sent", "Archive")) {
-            long lastUid = readMailbox(ADDRESS, mailbox -> mailbox.getFolders().get(folder).getUidNext() - 1);
-            long firstUid = readMailbox(ADDRESS, mailbox -> mailbox.getMessages()
-                    .find(mailbox.listMessages(folder).getFirst().id())
-                    .uid());
+            long lastUid = readMailbox(
+                    ADDRESS, mailbox -> mailbox.getFolders().get(folder).getUidNext() - 1);
+            long firstUid = readMailbox(
+                    ADDRESS,
+                    mailbox -> mailbox.getMessages()
+                            .find(mailbox.listMessages(folder).getFirst().id())
+                            .uid());
             call(Requests.addFlags(select(getFolderId(folder), UidSet.of(firstUid, lastUid)), "\\Deleted"));
             call(Requests.expunge(select(getFolderId(folder), UidSet.of(firstUid, lastUid))));
         }

@@ -102,11 +102,17 @@ final class Operator {
         statistics.add("expired undos", repairCount - committedRepairs.size());
     }
 
-    /** Only an undo whose span contains the shard's horizon can hold a mailbox's horizon behind it. */
+    /** Only the spans of undos can hold a mailbox's horizon behind the shard's, and only back to the last clock step outside them. */
     boolean isValidHorizon(long position) {
+        long minPosition = shard.clockStepPositions.headSet(horizonPosition, true).reversed().stream()
+                .filter(step ->
+                        spansByUndo.values().stream().noneMatch(span -> span.start() <= step && step <= span.end()))
+                .findFirst()
+                .orElse(0L);
         return position == horizonPosition
-                || spansByUndo.values().stream()
-                        .anyMatch(span -> span.start() <= horizonPosition && horizonPosition <= span.end());
+                || (position >= minPosition
+                        && spansByUndo.values().stream()
+                                .anyMatch(span -> span.start() <= horizonPosition && horizonPosition <= span.end()));
     }
 
     void activateFilter(Filter filter) {

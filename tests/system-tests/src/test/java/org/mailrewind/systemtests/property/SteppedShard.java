@@ -10,11 +10,13 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.mailrewind.client.ShardMethods;
@@ -78,6 +80,9 @@ final class SteppedShard implements AutoCloseable {
     private ShardContext context;
     private long requestCount;
     private volatile List<MailboxId> proposedMailboxes = List.of();
+
+    /** The positions after which the clock has advanced. A horizon is a time, so it can stop only at one of them. */
+    final NavigableSet<Long> clockStepPositions = new ConcurrentSkipListSet<>();
 
     private final AtomicLong timeMs = new AtomicLong(System.currentTimeMillis());
     private volatile FeatureLevel featureLevel;
@@ -177,6 +182,9 @@ final class SteppedShard implements AutoCloseable {
 
     /** The shard's clock advances only here, so that a seed is repeatable. */
     void advanceTime(long durationMs) {
+        if (durationMs > 0) {
+            clockStepPositions.add(getPosition());
+        }
         timeMs.addAndGet(durationMs);
     }
 

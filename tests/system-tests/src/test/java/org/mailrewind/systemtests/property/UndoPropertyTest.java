@@ -88,6 +88,8 @@ final class UndoPropertyTest {
             "deliver Junk; repair INBOX; move ~Junk Work; X move Work Trash; delete Trash; cancel",
             Rule.IMAGE_OF_REMOVED_MESSAGE,
             "deliver INBOX Work; repair INBOX; delete INBOX; repair Work",
+            Rule.IMAGE_FOLLOWS_COPY,
+            "deliver Junk; copy-move Junk Work; X copy-move Work Archive; copy-move Archive Trash; repair INBOX; cancel",
             Rule.EXCESS_PREFERS_UNMATCHED,
             "deliver Junk; copy Junk INBOX; X move INBOX Trash; delete Junk; repair INBOX; cancel");
 

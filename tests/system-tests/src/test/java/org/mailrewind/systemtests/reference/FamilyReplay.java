@@ -97,7 +97,7 @@ final class FamilyReplay {
                 boolean wasRemoved = entry.verb() instanceof Verb.Cutover
                         && live.messages().containsKey(key)
                         && !after.messages().containsKey(key)
-                        && !after.messages().isEmpty()
+                        && after.messages().keySet().stream().anyMatch(live.messages()::containsKey)
                         && timeline.isEnabled(Rule.IMAGE_OF_REMOVED_MESSAGE);
                 boolean isOutsideHome = step.isCancelled()
                         && !folder.equals(timeline.guard.getHome())

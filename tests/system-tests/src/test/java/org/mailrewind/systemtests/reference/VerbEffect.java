@@ -101,9 +101,35 @@ record VerbEffect(FamilyTimeline timeline, Entry entry, PlanStep step, Family li
             case Verb.Purge _
             when !message.folder().equals(item.observedFolder()) && timeline.isEnabled(Rule.PURGE_NEEDS_FOLDER) ->
                 timeline.recordEvent(key, DELETE_OVERRIDDEN);
-            case Verb.Expunge _, Verb.Purge _, Verb.DeleteFolder _ -> timeline.removeMessage(key);
+            case Verb.Expunge _, Verb.Purge _, Verb.DeleteFolder _ -> {
+                timeline.removeMessage(key);
+                transferImage(item);
+            }
             default -> {}
         }
+    }
+
+    /** Rule 12: completes a move by COPY or APPEND to a disposal folder. */
+    private void transferImage(Named removed) {
+        Placement image = timeline.savedImages.get(removed.key());
+        if (image == null || !timeline.isEnabled(Rule.IMAGE_FOLLOWS_COPY)) {
+            return;
+        }
+        streamEqualMessages(removed.emailId())
+                .filter(key -> key.compareTo(removed.key()) > 0
+                        && DISPOSAL.contains(timeline.messages.get(key).folder())
+                        && !timeline.savedImages.containsKey(key)
+                        && entry.messages().stream()
+                                .noneMatch(item -> item.key().equals(key)))
+                .max(MessageKey::compareTo)
+                .ifPresent(key -> {
+                    timeline.savedImages.remove(removed.key());
+                    timeline.savedImages.put(
+                            key, new Placement(timeline.messages.get(key).emailId(), image.folder(), image.flags()));
+                    if (timeline.removedImageKeys.remove(removed.key())) {
+                        timeline.removedImageKeys.add(key);
+                    }
+                });
     }
 
     /** Rule 12. */
