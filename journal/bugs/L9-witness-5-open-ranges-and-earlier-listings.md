@@ -20,6 +20,9 @@ returns the MODSEQ at which each UID was retired, so a saved listing counts only
 **Rejected.** Forwarding `N:*`: a script that moves everything since its last run would take mail that the repair has put elsewhere. Saving the absent UIDs as a
 bitmap, which takes megabytes for imported UIDs near 2^32.
 
+**A regression of this fix,** found by a tester (a model): after a listing, `UID STORE 1:<UIDNEXT-1>` marked rescued mail read if the last UID was retired. That range now shows nothing
+about the client (`storeToAllAssignedUidsAfterAListingNamesNoRetiredUid`).
+
 **No fix is possible** in two cases, which are now limits. After the server has told the session that UID 2 is gone, `1:3` is what an up-to-date client
 sends for 1 and 3: applying it moves mail that this client never meant, and no command could end a refusal. `1:*` is the same bytes whatever the client knows, so it names no UID.
 A forwarded `\Deleted` without a copy is skipped on purpose, and a notice reports it.

@@ -8,15 +8,16 @@
 
 **Fix.** From feature level 5, a folder that loses its name leaves two rows (`FormerFolders`): the name's UIDVALIDITY and MAILBOXID, and the last counters of that MAILBOXID.
 A cutover that creates the name continues them. Its messages get new, higher UIDs, as after a cancelled `MOVE`. The MODSEQ jumps, so a QRESYNC client gets the whole folder.
-The same rows let a `RENAME` raise the UIDVALIDITY if the new name had a higher one, which RFC 9051 2.3.1.1 requires.
 
 **Rejected.** A `renamed` record that keeps the folder's id and UIDs. It does nothing for `DELETE`, and guards, forwarded UIDs and sessions hold the id, so
 a deleted home would come back to life. One row per name is too little: a folder can gain UIDs under a later name, and then be deleted.
 
 **What remains.** The UIDVALIDITY is new after a gap in the history, whose lost entries may have used any UID; if the renamed folder outlasts the undo, since two folders would share a
 MAILBOXID; and if the name was lost below level 5. A write that a client queued for the old UIDs is not forwarded, because a client's verb had retired them.
-A `RENAME` can still lower a name's UIDVALIDITY once the rows have expired.
 
-**Cost.** Two rows per renamed or deleted folder, for the retention window. A `RENAME` onto the name of a newer, deleted folder makes clients download it again.
+**Cost.** Two rows per renamed or deleted folder, for the retention window.
+
+**Changed tests.** `UndoPropertyTest` now follows a folder by its MAILBOXID, so a continued one must keep its UIDVALIDITY and raise its counters. `CutoverPropertyTest` also compares
+the answer that a folder must be scanned, which a continued one gives.
 
 **Tests.** `FolderIdentityTest`; `history/client_cancelled_rename_stops_mbsync`.

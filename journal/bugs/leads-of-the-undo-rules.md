@@ -7,6 +7,7 @@
 | Cancelling an import and an intruder's `MOVE` left an email in Trash that a later import had confirmed. | Fixed. The confirmation copied the live messages, with the effects of cancelled verbs. Replay now remembers where such a verb found a revoked email's kept message, and puts it back, guarded. | `FamilyLinksTest.confirmedEmailLeavesTheFolderOfACancelledMove` |
 | The check before a `DELETE` read one page of recent mail. | Fixed. It reads up to 200,000 rows, about 0.1 s of the apply thread, and refuses once beyond that. | `FolderIdentityTest.deletionIsRefusedForRepairedMailBeyondTheFirstPage` |
 | `permitsDeletion` does not skip a repeated `\Deleted`. | The manual was incomplete. The message has the flag already, and if an undo takes that away, the forwarded write starts a guard. | |
+| `RENAME` can give a name a lower UIDVALIDITY. | Tried and undone. Raising it when the name had a higher one broke `UID_VALIDITY_IS_CONSTANT` at seed -19: a folder keeps its value across a rename, also for sessions that have it selected. It would also stop mbsync when a user renames a folder back over a newer one. The value still differs from the name's last, so clients discard their cache. | |
 | `VANISHED (EARLIER)` spans UIDs that never existed. | Not changed. Nothing records which UIDs a stage, an import or a recovery skipped, and no client can have cached one. | |
 
 | Check | Now |

@@ -1,9 +1,11 @@
-# session-6: an IMAP4rev2 client cannot delete a repaired folder that it has opened (open)
+# An IMAP4rev2 client could not delete a repaired folder that it had opened (session-6)
 
-**Found by** an independent tester (a model). A repair fills a folder. An IMAP4rev2 client selects it, lists its messages and sends `DELETE`, which gets `NO [CANNOT] ... open the folder`.
-A client that connects anew for each action never succeeds. The undo rules mention IMAP4rev1, but the changelog and the refusal do not.
+**Found by** an independent tester (a model). A client that connects anew for each action got `NO [CANNOT]` every time.
 
-**Cause.** `FolderCommands.checkNoRepairedMail` of the shard takes `\Recent` for "not opened", and `SelectedFolder.claimRecent` claims nothing for
-IMAP4rev2 or `EXAMINE`. The message's shown level would tell.
+**Cause.** The shard takes `\Recent` for "not opened since the repair", and an IMAP4rev2 session never claimed it.
 
-Open. `tests/bug-tests/history/session_opened_folder_refuses_deletion.py` shows it.
+**Fix.** Such a session claims it too, in folders that can be deleted, and still shows no `\Recent`. The shown level cannot tell: a moved message keeps that of its old folder.
+
+**Cost.** One write when an IMAP4rev2 session learns of new mail in such a folder. `EXAMINE` still claims nothing.
+
+**Tests.** `StaleSessionTest.imap4rev2SessionThatHasSelectedARepairedFolderDeletesIt`, `history/session_opened_folder_refuses_deletion`.

@@ -288,6 +288,27 @@ class StaleSessionTest {
     }
 
     @Test
+    void storeToAllAssignedUidsAfterAListingNamesNoRetiredUid() throws IOException {
+        SERVER.cutOver(address, "INBOX", UidSet.of(3), "Archive");
+        client.run("SELECT INBOX");
+        long lastUid = Long.parseLong(client.run("STATUS INBOX (UIDNEXT)").getFirst().replaceAll("\\D", "")) - 1;
+
+        assertThat(runAndListMessages("UID FETCH 1:* FLAGS; UID STORE 1:" + lastUid + " +FLAGS Red"))
+                .isEqualTo("INBOX 1 Red, INBOX 2 Red, Archive 3");
+    }
+
+    @Test
+    void imap4rev2SessionThatHasSelectedARepairedFolderDeletesIt() throws IOException {
+        client.run("CREATE Work");
+        SERVER.cutOver(address, "INBOX", UidSet.of(1), message -> addGuard(message.withFolder("Work")));
+        other.run("ENABLE IMAP4rev2");
+        other.run("SELECT Work");
+        other.run("CLOSE");
+
+        assertThat(other.exchange("DELETE Work").getLast()).startsWith("t OK");
+    }
+
+    @Test
     void rangeNamesRetiredUidsThatWereNeverAnnounced() throws IOException {
         client.run("UID FETCH 1:* FLAGS");
         SERVER.deliver(address, "message 4");

@@ -47,16 +47,6 @@ public final class FormerFolders {
         putHolder(holder != null ? holder : folder, timeMs);
     }
 
-    /** Raises the UIDVALIDITY of {@code folder} if clients may know its present name with a higher one, or with other UIDs. */
-    void renewUidValidity(Folder folder, long timeMs) {
-        FormerName former = findName(folder.name);
-        if (former != null
-                && (former.uidValidity() > folder.uidValidity
-                        || (former.uidValidity() == folder.uidValidity && former.objectId() != folder.objectId))) {
-            folder.uidValidity = mailbox.head.allocateUidValidity(timeMs);
-        }
-    }
-
     /** Returns an empty folder with {@code id} that continues the last one with {@code name}, or null if that is unknown. */
     public @Nullable Folder createSuccessor(long id, String name) {
         FormerName former = findName(name);

@@ -652,10 +652,8 @@ public final class MailboxWriter extends StoredMailbox {
         public void renameFolder(String source, String destination) {
             discardReleasedStage();
             Folder folder = folders.get(source);
-            FormerFolders formerFolders = new FormerFolders(MailboxWriter.this);
-            formerFolders.recordName(folder, shard.getTimeMs());
+            new FormerFolders(MailboxWriter.this).recordName(folder, shard.getTimeMs());
             folders.rename(folder, destination);
-            formerFolders.renewUidValidity(folder, shard.getTimeMs());
         }
 
         @Override

@@ -39,7 +39,7 @@ final class WriteSet {
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
     Selection selectWithUnlistedRanges() {
-        return createSelection(addQueuedUids(namedUids)).build();
+        return createSelection(addQueuedUids(namedUids, getQueuedStoreRanges())).build();
     }
 
     /** A sequence number always stands for a message, so a COPY or MOVE by numbers is all or nothing (RFC 2180 4.4). */
@@ -49,22 +49,22 @@ final class WriteSet {
             // The reply to the first of several queued COPY commands reports the expunges of them all.
             uids = uids.union(view.findUnreadExpunges(getUidRanges()));
         }
-        return createSelection(addQueuedUids(uids), messages.set())
+        return createSelection(addQueuedUids(uids, getUidRanges()), messages.set())
                 .setRequireAll(!messages.byUid() && !messages.set().hasSavedResult())
                 .build();
     }
 
     /**
-     * Returns {@code uids} and the retired UIDs of each range that was built before a cutover. That holds if each UID of
+     * Returns {@code uids} and the retired UIDs of each of {@code ranges} that was built before a cutover. That holds if each UID of
      * the range exists or is forwarded, and the client cannot know that one is gone or has used it as a bound.
      *
      * @throws ImapException if another range spans a retired UID that the client cannot know to be gone
      */
-    private UidSet addQueuedUids(UidSet uids) {
+    private UidSet addQueuedUids(UidSet uids, UidSet ranges) {
         if (!messages.byUid()) {
             return uids;
         }
-        UidSet closedRanges = FolderView.filterRanges(getUidRanges(), (_, last) -> last < folder.getReceivedUidNext());
+        UidSet closedRanges = FolderView.filterRanges(ranges, (_, last) -> last < folder.getReceivedUidNext());
         UidSet candidates =
                 view.findRangesOfClientBehind(closedRanges, view.removeKnownAbsentUids(subtractView(closedRanges)));
         UidSet absentUids = subtractView(candidates).union(view.removeKnownAbsentUids(subtractView(getOpenRanges())));
@@ -82,6 +82,16 @@ final class WriteSet {
                     + " fetch the folder's UIDs, or name single UIDs");
         }
         return result;
+    }
+
+    /** A client that has listed the folder marks all of it with the range from 1 to UIDNEXT - 1, whose bound names no message. */
+    private UidSet getQueuedStoreRanges() {
+        UidSet allUids = UidSet.ALL.between(1, folder.getReceivedUidNext() - 1);
+        return FolderView.filterRanges(
+                getUidRanges(),
+                (first, last) -> first > 1
+                        || last != folder.getReceivedUidNext() - 1
+                        || !view.removeKnownAbsentUids(subtractView(allUids)).isEmpty());
     }
 
     /** Returns the assigned UIDs of the ranges that end with {@code *} or beyond UIDNEXT. One from UID 1 stands for the whole folder. */
@@ -107,7 +117,7 @@ final class WriteSet {
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion() {
-        return createSelection(addQueuedUids(namedUids.union(findMarkedUids()))).build();
+        return createSelection(addQueuedUids(namedUids.union(findMarkedUids()), getQueuedStoreRanges())).build();
     }
 
     Selection selectForExpunge() {

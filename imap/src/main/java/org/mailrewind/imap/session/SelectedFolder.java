@@ -31,6 +31,7 @@ import org.mailrewind.imap.syntax.FlagSyntax;
 import org.mailrewind.imap.syntax.ImapException;
 import org.mailrewind.imap.syntax.ResponseWriter;
 import org.mailrewind.model.Flags;
+import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.ShownLevel;
 import org.slf4j.Logger;
@@ -508,9 +509,9 @@ public final class SelectedFolder {
     /** Marks as \Recent the messages from {@code firstUid} on that no other session has been told about. */
     void claimRecent(long firstUid) {
         long firstRecentUid = Integer.toUnsignedLong(pending.getStatus().getFirstRecentUid());
-        if (session.isEnabled(Extension.IMAP4REV2)
-                || pending.getStatus().getRecentCount() == 0
-                || firstRecentUid >= view.getUidNext()) {
+        // Only a folder that can be deleted needs the claim of an IMAP4rev2 session.
+        if ((session.isEnabled(Extension.IMAP4REV2) && FolderNames.isPermanent(selectedName))
+                || pending.getStatus().getRecentCount() == 0 || firstRecentUid >= view.getUidNext()) {
             return;
         }
         if (!readOnly) {
@@ -521,7 +522,10 @@ public final class SelectedFolder {
                 LOG.debug("Cannot claim recent messages: {}", e.getMessage());
             }
         }
-        view.markRecent(UidSet.ALL.startingAt(Math.max(firstUid, firstRecentUid)));
+        // IMAP4rev2 has no \Recent, but the claim also records that a client has been told of repaired mail.
+        if (!session.isEnabled(Extension.IMAP4REV2)) {
+            view.markRecent(UidSet.ALL.startingAt(Math.max(firstUid, firstRecentUid)));
+        }
     }
 
     /** A message that was never shown is fetched first, so that the history records what the client receives. Returns whether such a fetch succeeded. */

@@ -214,7 +214,7 @@ class CutoverPropertyTest extends ShardFixture {
                     folder.getUidValidity(),
                     folder.getUidNext(),
                     folder.getHighestModseq(),
-                    UidSet.of(changedUids)));
+                    changedUids == null ? "scan" : UidSet.of(changedUids)));
         }
         return facts;
     }

@@ -18,7 +18,7 @@ import org.mailrewind.shard.machine.IndexChecker;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.shard.query.ChangeQuery;
 
-/** Renaming and deleting folders around an undo. A name keeps its UIDVALIDITY, and never gets a lower one. */
+/** Renaming and deleting folders around an undo. */
 class FolderIdentityTest extends UndoFixture {
     private static final String INTRUDER = "192.0.2.66";
 
@@ -62,20 +62,6 @@ class FolderIdentityTest extends UndoFixture {
         assertThat(getStatus("Stolen").getUidValidity()).isEqualTo(before.getUidValidity());
         assertThat(getStatus("Work").getUidValidity()).isGreaterThan(before.getUidValidity());
         assertThat(getObjectId(getStatus("Work"))).isNotEqualTo(getObjectId(before));
-    }
-
-    @Test
-    void renameNeverLowersTheUidValidityOfAName() {
-        FolderStatus older = createFolder("Old", 1);
-        FolderStatus newer = createFolder("Work", 1);
-        call(Requests.deleteFolder("Work"));
-        call(Requests.renameFolder("Old", "Other"));
-        call(Requests.renameFolder("Other", "Old"));
-        assertThat(getStatus("Old").getUidValidity()).isEqualTo(older.getUidValidity());
-
-        call(Requests.renameFolder("Old", "Work"));
-
-        assertThat(getStatus("Work").getUidValidity()).isGreaterThan(newer.getUidValidity());
     }
 
     @Test

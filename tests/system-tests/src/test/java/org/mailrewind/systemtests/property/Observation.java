@@ -25,7 +25,7 @@ record Observation(
         Map<MessageKey, Long> modseqs) {
     static final Observation DELETED = new Observation(Contents.DELETED, Map.of(), Map.of(), Set.of(), Map.of());
 
-    record FolderState(long id, long uidValidity, long uidNext, long highestModseq) {}
+    record FolderState(long id, long objectId, long uidValidity, long uidNext, long highestModseq) {}
 
     record FolderUid(long folderId, long uid) {}
 
@@ -42,7 +42,7 @@ record Observation(
             folders.put(
                     folder.getName(),
                     new FolderState(
-                            folder.getId(), folder.getUidValidity(), folder.getUidNext(), folder.getHighestModseq()));
+                            folder.getId(), folder.getObjectId(), folder.getUidValidity(), folder.getUidNext(), folder.getHighestModseq()));
             if (folder.getUidNext() == 1) {
                 continue;
             }

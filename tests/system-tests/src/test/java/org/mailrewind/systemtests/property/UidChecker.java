@@ -19,6 +19,7 @@ import org.mailrewind.systemtests.reference.Placement;
 final class UidChecker {
     private record NamedValidity(String folder, long uidValidity) {}
 
+    /** By the number of the MAILBOXID, which a folder that a cutover creates again takes over. */
     private final Map<Long, FolderState> lastFolderStates = new HashMap<>();
     private final Map<NamedValidity, Long> folderIds = new HashMap<>();
     private final Map<Long, TreeSet<Long>> assignedUids = new HashMap<>();
@@ -39,11 +40,16 @@ final class UidChecker {
         if (after.folders().isEmpty()) {
             return;
         }
+        Map<Long, Long> objectIds = new HashMap<>();
+        after.folders().values().forEach(state -> {
+            IDENTITY_IS_STABLE.check(!objectIds.containsValue(state.objectId()), () -> "another folder has the MAILBOXID of " + state);
+            objectIds.put(state.id(), state.objectId());
+        });
         after.uids().forEach((key, location) -> {
             long emailId = after.contents().messages().get(key).emailId();
             IDENTITY_IS_STABLE.checkEqual(emailId, emailIds.computeIfAbsent(key, _ -> emailId), "a message's email");
             if (lastUndeleted == null || !location.equals(lastUndeleted.uids().get(key))) {
-                FolderState last = lastFolderStates.get(location.folderId());
+                FolderState last = lastFolderStates.get(objectIds.get(location.folderId()));
                 UIDS_ONLY_ASCEND.check(
                         last == null || location.uid() >= last.uidNext(),
                         () -> "message " + key + " got " + location + " in " + last);
@@ -57,11 +63,11 @@ final class UidChecker {
     }
 
     private void checkFolder(String name, FolderState state) {
-        long firstId = folderIds.computeIfAbsent(new NamedValidity(name, state.uidValidity()), _ -> state.id());
-        UID_VALIDITY_IS_CONSTANT.check(firstId == state.id(), () -> "two folders " + name + " share " + state);
+        long firstId = folderIds.computeIfAbsent(new NamedValidity(name, state.uidValidity()), _ -> state.objectId());
+        UID_VALIDITY_IS_CONSTANT.check(firstId == state.objectId(), () -> "two folders " + name + " share " + state);
         TreeSet<Long> uids = assignedUids.get(state.id());
         UIDS_ONLY_ASCEND.check(uids == null || uids.last() < state.uidNext(), () -> state + " has the UIDs " + uids);
-        FolderState last = lastFolderStates.put(state.id(), state);
+        FolderState last = lastFolderStates.put(state.objectId(), state);
         if (last != null) {
             UID_VALIDITY_IS_CONSTANT.check(state.uidValidity() == last.uidValidity(), () -> last + " became " + state);
             TIMELINE_NEVER_REGRESSES.check(
