@@ -12,6 +12,9 @@ A cutover that creates the name continues them. Its messages get new, higher UID
 **Rejected.** A `renamed` record that keeps the folder's id and UIDs. It does nothing for `DELETE`, and guards, forwarded UIDs and sessions hold the id, so
 a deleted home would come back to life. One row per name is too little: a folder can gain UIDs under a later name, and then be deleted.
 
+**A mistake on the way.** A cutover's draft cannot read its own rows, so removing the renamed folder overwrote the counters of its successor, and a second cancellation
+reused UIDs. `UndoPropertyTest` found that at seed -3.
+
 **What remains.** The UIDVALIDITY is new after a gap in the history, whose lost entries may have used any UID; if the renamed folder outlasts the undo, since two folders would share a
 MAILBOXID; and if the name was lost below level 5. A write that a client queued for the old UIDs is not forwarded, because a client's verb had retired them.
 

@@ -3,14 +3,23 @@ package org.mailrewind.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.mailrewind.store.kv.Family.STATE;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.FeatureLevel;
+import org.mailrewind.model.proto.FolderChangeKind;
+import org.mailrewind.model.proto.FolderRecord;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
 
 /**
  * What clients may have cached under the names that folders have lost, from feature level 5. A cutover that creates such a
  * name again continues its UIDVALIDITY and MAILBOXID, with higher UIDs and MODSEQs than any folder with that MAILBOXID has had.
+ * One verb uses an instance.
  */
 public final class FormerFolders {
     /** Exceeds {@link HistoryTable#MAX_FOLLOWED_LINK_COUNT}, so that no change query follows links into the earlier folder. */
@@ -25,6 +34,11 @@ public final class FormerFolders {
     private record Holder(long folderId, long uidNext, long highestModseq) {}
 
     private final StoredMailbox mailbox;
+
+    /** The rows that this instance has written, which the draft of a cutover cannot read back. */
+    private final Map<Long, Holder> writtenHolders = new HashMap<>(0);
+
+    private @Nullable Set<String> removedNames;
 
     public FormerFolders(StoredMailbox mailbox) {
         this.mailbox = mailbox;
@@ -67,19 +81,34 @@ public final class FormerFolders {
         return successor.uidNext <= MAX_CONTINUED_UID_NEXT ? successor : null;
     }
 
-    /** Returns the existing folder that has the MAILBOXID of {@code successor}, or null. */
-    public @Nullable Folder findPredecessor(Folder successor) {
-        return findLiveHolder(successor.objectId);
-    }
-
-    /** Gives the identity and counters of {@code successor} to the new folder {@code created}. */
-    public void continueFolder(Folder created, Folder successor, long timeMs) {
-        created.objectId = successor.objectId;
-        created.uidValidity = successor.uidValidity;
-        created.isIdAmbiguous = successor.isIdAmbiguous;
+    /**
+     * Lets {@code created}, a new folder of the cutover with {@code diff}, continue the last one with its name. If that was
+     * renamed and outlasts the cutover, it keeps its identity, and {@code created} takes only the counters.
+     */
+    public void continueFolder(Folder created, MailboxDiff diff, long timeMs) {
+        Folder successor = createSuccessor(created.id, created.name);
+        if (successor == null) {
+            return;
+        }
         created.uidNext = successor.uidNext;
         created.highestModseq = successor.highestModseq;
-        putHolder(created, timeMs);
+        Folder predecessor = findLiveHolder(successor.objectId);
+        if (predecessor == null || getRemovedNames(diff).contains(predecessor.name)) {
+            created.objectId = successor.objectId;
+            created.uidValidity = successor.uidValidity;
+            created.isIdAmbiguous = successor.isIdAmbiguous;
+            putHolder(created, timeMs);
+        }
+    }
+
+    private Set<String> getRemovedNames(MailboxDiff diff) {
+        if (removedNames == null) {
+            removedNames = Stream.concat(diff.getHiddenFoldersList().stream(), diff.getFoldersList().stream())
+                    .filter(folder -> folder.getKind() == FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED)
+                    .map(FolderRecord::getName)
+                    .collect(Collectors.toSet());
+        }
+        return removedNames;
     }
 
     private @Nullable Folder findLiveHolder(long objectId) {
@@ -93,6 +122,9 @@ public final class FormerFolders {
     }
 
     private @Nullable Holder findHolder(long objectId) {
+        if (writtenHolders.containsKey(objectId)) {
+            return writtenHolders.get(objectId);
+        }
         Decoder in = findRow(Keys.of(mailbox.id, Keys.FOLDER_HOLDER, objectId));
         return in == null ? null : new Holder(in.readVarint(), in.readVarint(), in.readVarint());
     }
@@ -109,11 +141,13 @@ public final class FormerFolders {
     }
 
     private void putHolder(Folder folder, long timeMs) {
+        Holder holder = new Holder(folder.id, folder.getNextUnreservedUid(), folder.highestModseq);
+        writtenHolders.put(folder.objectId, holder);
         Encoder value = new Encoder()
                 .putVarint(timeMs)
-                .putVarint(folder.id)
-                .putVarint(folder.getNextUnreservedUid())
-                .putVarint(folder.highestModseq);
+                .putVarint(holder.folderId())
+                .putVarint(holder.uidNext())
+                .putVarint(holder.highestModseq());
         mailbox.rows.put(STATE, Keys.of(mailbox.id, Keys.FOLDER_HOLDER, folder.objectId), value.build());
     }
 

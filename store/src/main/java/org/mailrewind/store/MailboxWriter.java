@@ -33,6 +33,7 @@ import org.mailrewind.model.proto.AdoptGuards;
 import org.mailrewind.model.proto.ChangeKind;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.model.proto.MessageImages;
 import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.ShownLevel;
@@ -70,6 +71,7 @@ public final class MailboxWriter extends StoredMailbox {
     private long position;
     /** The undo whose Cutover is being applied, or zero. Only release 0.1.0 logs one as a verb, so it is also its number. */
     private long cutoverUndo;
+    private MailboxDiff cutoverDiff = MailboxDiff.getDefaultInstance();
     /** The stage that this command publishes, or zero. */
     private long publishedStageId;
     /** The message that is being appended may take a reserved UID. */
@@ -254,6 +256,7 @@ public final class MailboxWriter extends StoredMailbox {
     private HistoryRecord finishVerb(HistoryRecord.Builder record) {
         Verb verb = record.getVerb();
         cutoverUndo = verb.getCutover().getUndo();
+        cutoverDiff = verb.getCutover().getDiff();
         record.setPosition(position).setTimeMs(shard.getTimeMs());
         HistoryRecord completed = getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_4)
                 ? LiveVerbs.apply(new State(), record)
@@ -645,6 +648,8 @@ public final class MailboxWriter extends StoredMailbox {
             Folder folder = folders.create(stagedId != 0 ? stagedId : head.nextFolderId++, name, shard.getTimeMs());
             if (stagedId != 0) {
                 getReleasedStage().publishFolder(folder);
+            } else if (cutoverUndo != 0) {
+                new FormerFolders(MailboxWriter.this).continueFolder(folder, cutoverDiff, shard.getTimeMs());
             }
         }
 

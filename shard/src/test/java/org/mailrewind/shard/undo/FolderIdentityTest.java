@@ -36,6 +36,10 @@ class FolderIdentityTest extends UndoFixture {
 
         runUndo(Repair.newBuilder().addRevertedUndos(1));
         runUndo(Repair.newBuilder().addRevertedUndos(2));
+        restored = checkContinuation(restored);
+
+        call(Requests.deleteFolder("Work").setClientAddress(INTRUDER));
+        runUndo(Repair.newBuilder().addCancelledClients(INTRUDER));
         checkContinuation(restored);
     }
 

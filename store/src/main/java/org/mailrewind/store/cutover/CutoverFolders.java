@@ -2,11 +2,10 @@ package org.mailrewind.store.cutover;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.proto.FolderChangeKind;
 import org.mailrewind.model.proto.FolderRecord;
@@ -103,10 +102,11 @@ final class CutoverFolders {
             folderRecords.addAll(diff.getHiddenFoldersList());
             folderRecords.addAll(diff.getFoldersList());
         }
-        createFolders(draft, folderRecords, record);
+        FormerFolders formerFolders = new FormerFolders(draft);
+        createFolders(draft, folderRecords, folder -> formerFolders.continueFolder(folder, diff, timeMs), record);
         List<Folder> changedFolders = applyDeltas(draft);
         for (FolderRecord folderRecord : folderRecords) {
-            applyRemovalOrSubscription(draft, folderRecord, record);
+            applyRemovalOrSubscription(draft.folders, formerFolders, folderRecord, record);
         }
         List<CutoverSeal.LinkedFolder> linkedFolders = new ArrayList<>(changedFolders.size());
         for (Folder folder : changedFolders) {
@@ -134,17 +134,11 @@ final class CutoverFolders {
         return folderId;
     }
 
-    private void createFolders(StoredMailbox draft, List<FolderRecord> folderRecords, HistoryRecord.Builder record) {
+    private void createFolders(StoredMailbox draft, List<FolderRecord> folderRecords, Consumer<Folder> onCreation, HistoryRecord.Builder record) {
         MailboxHead head = draft.head;
         if (isStaged && head.lastUidValidity > reservedUidValidity) {
             // The gap keeps a live CREATE from changing the row of every staged folder.
             reservedUidValidity = Math.max(head.lastUidValidity, timeMs / 1000) + RESERVED_FOLDER_COUNT;
-        }
-        Set<String> removedNames = new HashSet<>(0);
-        for (FolderRecord folderRecord : folderRecords) {
-            if (folderRecord.getKind() == FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED) {
-                removedNames.add(folderRecord.getName());
-            }
         }
         for (FolderRecord folderRecord : folderRecords) {
             String name = folderRecord.getName();
@@ -153,19 +147,9 @@ final class CutoverFolders {
                 long folderId = resolveName(draft, name);
                 head.nextFolderId = Math.max(head.nextFolderId, folderId + 1);
                 head.lastUidValidity = Math.max(head.lastUidValidity, reservedUidValidity);
-                continueFormerFolder(draft, draft.folders.create(folderId, name, timeMs), removedNames);
+                onCreation.accept(draft.folders.create(folderId, name, timeMs));
                 addEvent(record, LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_CREATED, name);
             }
-        }
-    }
-
-    /** A renamed folder that outlasts the cutover keeps its identity, so {@code created} then has a new one. */
-    private void continueFormerFolder(StoredMailbox draft, Folder created, Set<String> removedNames) {
-        FormerFolders formerFolders = new FormerFolders(draft);
-        Folder successor = formerFolders.createSuccessor(created.id, created.name);
-        Folder predecessor = successor == null ? null : formerFolders.findPredecessor(successor);
-        if (successor != null && (predecessor == null || removedNames.contains(predecessor.name))) {
-            formerFolders.continueFolder(created, successor, timeMs);
         }
     }
 
@@ -190,13 +174,12 @@ final class CutoverFolders {
     }
 
     private void applyRemovalOrSubscription(
-            StoredMailbox draft, FolderRecord folderRecord, HistoryRecord.Builder record) {
-        FolderTable folders = draft.folders;
+            FolderTable folders, FormerFolders formerFolders, FolderRecord folderRecord, HistoryRecord.Builder record) {
         String name = folderRecord.getName();
         FolderChangeKind kind = folderRecord.getKind();
         boolean subscribes = kind == FolderChangeKind.FOLDER_CHANGE_KIND_SUBSCRIBED;
         if (kind == FolderChangeKind.FOLDER_CHANGE_KIND_REMOVED) {
-            new FormerFolders(draft).recordName(folders.get(name), timeMs);
+            formerFolders.recordName(folders.get(name), timeMs);
             folders.remove(folders.get(name));
             addEvent(record, LayoutEventKind.LAYOUT_EVENT_KIND_FOLDER_REMOVED, name);
         } else if (kind != FolderChangeKind.FOLDER_CHANGE_KIND_CREATED && folders.isSubscribed(name) != subscribes) {
