@@ -291,7 +291,8 @@ class StaleSessionTest {
     void storeToAllAssignedUidsAfterAListingNamesNoRetiredUid() throws IOException {
         SERVER.cutOver(address, "INBOX", UidSet.of(3), "Archive");
         client.run("SELECT INBOX");
-        long lastUid = Long.parseLong(client.run("STATUS INBOX (UIDNEXT)").getFirst().replaceAll("\\D", "")) - 1;
+        long lastUid =
+                Long.parseLong(client.run("STATUS INBOX (UIDNEXT)").getFirst().replaceAll("\\D", "")) - 1;
 
         assertThat(runAndListMessages("UID FETCH 1:* FLAGS; UID STORE 1:" + lastUid + " +FLAGS Red"))
                 .isEqualTo("INBOX 1 Red, INBOX 2 Red, Archive 3");

@@ -71,6 +71,7 @@ public final class MailboxWriter extends StoredMailbox {
     private long position;
     /** The undo whose Cutover is being applied, or zero. Only release 0.1.0 logs one as a verb, so it is also its number. */
     private long cutoverUndo;
+
     private MailboxDiff cutoverDiff = MailboxDiff.getDefaultInstance();
     /** The stage that this command publishes, or zero. */
     private long publishedStageId;

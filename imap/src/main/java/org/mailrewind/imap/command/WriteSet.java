@@ -117,7 +117,8 @@ final class WriteSet {
 
     /** For removing \Deleted, which also reaches the retired UIDs that this session has marked itself. */
     Selection selectForUndeletion() {
-        return createSelection(addQueuedUids(namedUids.union(findMarkedUids()), getQueuedStoreRanges())).build();
+        return createSelection(addQueuedUids(namedUids.union(findMarkedUids()), getQueuedStoreRanges()))
+                .build();
     }
 
     Selection selectForExpunge() {

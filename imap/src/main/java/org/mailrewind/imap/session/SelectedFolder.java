@@ -511,7 +511,8 @@ public final class SelectedFolder {
         long firstRecentUid = Integer.toUnsignedLong(pending.getStatus().getFirstRecentUid());
         // Only a folder that can be deleted needs the claim of an IMAP4rev2 session.
         if ((session.isEnabled(Extension.IMAP4REV2) && FolderNames.isPermanent(selectedName))
-                || pending.getStatus().getRecentCount() == 0 || firstRecentUid >= view.getUidNext()) {
+                || pending.getStatus().getRecentCount() == 0
+                || firstRecentUid >= view.getUidNext()) {
             return;
         }
         if (!readOnly) {

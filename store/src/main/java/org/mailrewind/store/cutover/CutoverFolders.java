@@ -134,7 +134,11 @@ final class CutoverFolders {
         return folderId;
     }
 
-    private void createFolders(StoredMailbox draft, List<FolderRecord> folderRecords, Consumer<Folder> onCreation, HistoryRecord.Builder record) {
+    private void createFolders(
+            StoredMailbox draft,
+            List<FolderRecord> folderRecords,
+            Consumer<Folder> onCreation,
+            HistoryRecord.Builder record) {
         MailboxHead head = draft.head;
         if (isStaged && head.lastUidValidity > reservedUidValidity) {
             // The gap keeps a live CREATE from changing the row of every staged folder.

@@ -42,7 +42,11 @@ record Observation(
             folders.put(
                     folder.getName(),
                     new FolderState(
-                            folder.getId(), folder.getObjectId(), folder.getUidValidity(), folder.getUidNext(), folder.getHighestModseq()));
+                            folder.getId(),
+                            folder.getObjectId(),
+                            folder.getUidValidity(),
+                            folder.getUidNext(),
+                            folder.getHighestModseq()));
             if (folder.getUidNext() == 1) {
                 continue;
             }

@@ -21,6 +21,7 @@ final class UidChecker {
 
     /** By the number of the MAILBOXID, which a folder that a cutover creates again takes over. */
     private final Map<Long, FolderState> lastFolderStates = new HashMap<>();
+
     private final Map<NamedValidity, Long> folderIds = new HashMap<>();
     private final Map<Long, TreeSet<Long>> assignedUids = new HashMap<>();
     private final Map<MessageKey, Long> emailIds = new HashMap<>();
@@ -42,7 +43,8 @@ final class UidChecker {
         }
         Map<Long, Long> objectIds = new HashMap<>();
         after.folders().values().forEach(state -> {
-            IDENTITY_IS_STABLE.check(!objectIds.containsValue(state.objectId()), () -> "another folder has the MAILBOXID of " + state);
+            IDENTITY_IS_STABLE.check(
+                    !objectIds.containsValue(state.objectId()), () -> "another folder has the MAILBOXID of " + state);
             objectIds.put(state.id(), state.objectId());
         });
         after.uids().forEach((key, location) -> {
