@@ -177,12 +177,13 @@ class UserFilterLimitTest extends UserFilterFixture {
 
     @Test
     void repeatOfAForwardedEmailGetsTheResultOfItsLongRun() {
-        putScript("main", "require \"date\";" + createSlowRules(40) + FORWARD);
+        putScript("main", "require \"date\";" + createSlowRules(35) + FORWARD);
         call(Requests.start().setActivateScript("main"));
         deliverWithRetries("a");
         long firstRunTimeMs = readLastRun().getTimeMs();
         deliverWithRetries("a");
 
+        assertThat(listMessages()).isEmpty();
         assertThat(readLastRun().getTimeMs()).isEqualTo(firstRunTimeMs).isPositive();
     }
 
