@@ -38,7 +38,7 @@ public record Incident(
     /** An adjacent version takes one comparison, which chance passes once in 250 times. */
     private static final double MIN_ADJACENT_DEVIANCE = 7;
 
-    private static final double MIN_ADJACENT_LOG_ODDS_RATIO = Math.log(2);
+    private static final double MIN_ADJACENT_LOG_ODDS_RATIO = Math.log(1.5);
 
     /** Returns the incidents newest first. {@code previousDay} has the same domains as {@code activity}. */
     public static List<Incident> findIncidents(Activity activity, Activity previousDay, List<Cause.Filter> filters) {

@@ -178,7 +178,7 @@ final class IncidentTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"130,120,80,0.3,1", "130,90,80,1,0.3"})
+    @CsvSource({"130,115,80,0.3,1", "60,28,20,1,0.3", "130,95,80,1,0.3", "30,19,15,1,0.4"})
     void repairIncludesAnAdjacentWeakerVersion(
             int startMinutes, int editMinutes, int endMinutes, double firstShare, double secondShare) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
