@@ -11,4 +11,4 @@ that `NestedCommits` has reserved, and the directive that ends the nested commit
 
 **Test.** `history/election_catch_up_awaits_paused_nested_commit.py`.
 
-Open.
+**Fix.** The catch-up repeats begun commits of listed mailboxes first. `ConcurrentUndoCommandsTest.catchUpFinishesANestedCommitBeforeTheWiderOne` shows it, and the script now passes.

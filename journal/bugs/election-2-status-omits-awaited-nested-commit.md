@@ -8,4 +8,4 @@
 
 **Test.** `history/election_status_omits_awaited_nested_commit.py`.
 
-Open.
+**Fix.** The shard reports the nested undo in `awaited_undo`. `ConcurrentUndoTest.commitOfAMailboxOvertakesThatOfAll` shows it, and the script now passes.

@@ -12,6 +12,10 @@ public final class UndoScopes {
                 || scope.getDomainsList().contains(address.substring(address.indexOf('@') + 1));
     }
 
+    public static boolean listsOnlyMailboxes(UndoScope scope) {
+        return scope.getAddressesCount() > 0 && scope.getDomainsCount() == 0;
+    }
+
     /** Returns whether an address can be in both scopes. */
     public static boolean overlaps(UndoScope first, UndoScope second) {
         return first.equals(UndoScope.getDefaultInstance())

@@ -131,8 +131,9 @@ final class CatchUpTask implements ShardTask {
         LostDirectives.Step step = remaining.getFirst();
         boolean isAwaited =
                 step.isAwaited() && progress.getSequence() <= step.directive().getSequence();
-        // With `awaited_undo`, the shard has not accepted the directive, and the undo's own task may not send it again.
-        if (progress.getAwaitedUndo() != 0 || (isAwaited && !progress.getDone() && !progress.getBlocked())) {
+        // The undo's own task may not send a directive again that the shard has not accepted.
+        boolean isDeferred = progress.getAwaitedUndo() != 0 && progress.getSequence() == 0;
+        if (isDeferred || (isAwaited && !progress.getDone() && !progress.getBlocked())) {
             if (hasNewDirective(
                     progress.getAwaitedUndo() != 0
                             ? progress.getAwaitedUndo()

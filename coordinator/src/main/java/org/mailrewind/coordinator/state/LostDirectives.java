@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.CatchUpStatus;
 import org.mailrewind.client.proto.FilterScript;
 import org.mailrewind.client.proto.Point;
@@ -39,11 +41,14 @@ public final class LostDirectives {
         List<Step> steps = listLegacySteps(legacyState, status.getUndoSequence());
         Map<Long, UndoDirective> reportsByUndo = new HashMap<>();
         status.getUndosList().forEach(report -> reportsByUndo.putIfAbsent(report.getUndo(), report));
-        // A commit that the shard has begun goes first, because those of overlapping scopes wait for it.
-        Comparator<Undo> order = Comparator.comparing((Undo undo) -> reportsByUndo
-                                .getOrDefault(undo.getId(), UndoDirective.getDefaultInstance())
-                                .getStep()
-                        != UndoStep.UNDO_STEP_COMMIT)
+        // A commit that the shard has begun goes first, because those of overlapping scopes wait for it, and a nested
+        // one before all.
+        Predicate<Undo> hasBegunCommit = undo -> reportsByUndo
+                        .getOrDefault(undo.getId(), UndoDirective.getDefaultInstance())
+                        .getStep()
+                == UndoStep.UNDO_STEP_COMMIT;
+        Comparator<Undo> order = Comparator.comparing((Undo undo) -> !hasBegunCommit.test(undo))
+                .thenComparing(undo -> !hasBegunCommit.test(undo) || !UndoScopes.listsOnlyMailboxes(undo.getScope()))
                 .thenComparing(undo ->
                         UndoTransitions.isOpen(undo.getState()) && !UndoConflicts.isDegradedCommit(state, undo));
         int shardCount = state.getTopology().getShardsCount();

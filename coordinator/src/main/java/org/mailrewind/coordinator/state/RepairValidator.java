@@ -1,6 +1,7 @@
 package org.mailrewind.coordinator.state;
 
 import org.mailrewind.client.RefusedException;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.Point;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.UndoScope;
@@ -38,8 +39,7 @@ final class RepairValidator {
     }
 
     static RepairValidator createForUndo(CoordinatorStateOrBuilder state, UndoOrBuilder undo) {
-        boolean needsEveryShard = !undo.getAllowsUnavailable()
-                && (undo.getScope().getAddressesCount() == 0 || undo.getScope().getDomainsCount() > 0);
+        boolean needsEveryShard = !undo.getAllowsUnavailable() && !UndoScopes.listsOnlyMailboxes(undo.getScope());
         return new RepairValidator(
                 state,
                 undo.getRewindPoint(),

@@ -243,6 +243,22 @@ class ConcurrentUndoCommandsTest extends CommandsFixture {
     }
 
     @Test
+    void catchUpFinishesANestedCommitBeforeTheWiderOne() {
+        runUndo(createOpening(UNDO_GOAL_COMMIT, START, FILTER_REPAIR));
+        openUndo(CANCELLATION, "a@example.com");
+        submit(createChange(UNDO_ACTION_COMMIT));
+        endAllSteps();
+        CatchUpStatus status = CatchUpStatus.newBuilder()
+                .addUndos(createLostCommit(1).setSequence(1))
+                .addUndos(createLostCommit(2).setSequence(2).setPaused(true))
+                .build();
+
+        assertThat(LostDirectives.listSteps(state, status))
+                .extracting(step -> step.directive().getUndo())
+                .containsExactly(2L, 2L, 1L, 1L);
+    }
+
+    @Test
     void undoOfMailboxesHasOnlyTheirShards() {
         openUndo(CANCELLATION, "a@example.com");
         assertThat(UndoDirectives.listShards(getUndo(), 64)).hasSize(1);

@@ -131,6 +131,12 @@ class ConcurrentUndoTest extends UndoFixture {
         directive.setPaused(true);
 
         assertThat(sendCommit(nestedUndo).getAwaitedUndo()).isZero();
+        UndoDirective.Builder poll =
+                directive.clone().clearScope().setUndo(wideUndo).setSequence(1);
+        assertThat(call(ControlRequest.newBuilder().setDirectUndo(poll))
+                        .getUndoProgress()
+                        .getAwaitedUndo())
+                .isEqualTo(nestedUndo);
         engine.context.propose(outdatedCommand).join();
         assertThat(readMailbox(ADDRESS, StoredMailbox::hasOverlay)).isFalse();
         assertThat(listMessages()).isEmpty();

@@ -67,7 +67,8 @@ public final class LoggedProgress {
                 .addAllShortenedMailboxes(listShortenedMailboxes(reader, state.getRepair()))
                 .setTotals(results.getTotals());
         if (state.getStep() == UndoStep.UNDO_STEP_COMMIT) {
-            progress.setRangeEndMs(StageRanges.getFirstEndMs(state.getRepair()));
+            progress.setRangeEndMs(StageRanges.getFirstEndMs(state.getRepair()))
+                    .setAwaitedUndo(NestedCommits.findAwaitedUndo(reader, state));
         }
         for (String address : state.getSkippedAddressesList()) {
             StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));

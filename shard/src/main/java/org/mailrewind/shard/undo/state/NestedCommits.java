@@ -1,6 +1,9 @@
 package org.mailrewind.shard.undo.state;
 
+import static org.mailrewind.client.UndoScopes.listsOnlyMailboxes;
+
 import java.util.List;
+import org.mailrewind.client.UndoScopes;
 import org.mailrewind.client.proto.UndoScope;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.FeatureLevel;
@@ -26,10 +29,6 @@ public final class NestedCommits {
                 && scope.getAddressesList().stream().noneMatch(address -> hasOverlay(reader, address));
     }
 
-    private static boolean listsOnlyMailboxes(UndoScope scope) {
-        return scope.getAddressesCount() > 0 && scope.getDomainsCount() == 0;
-    }
-
     private static boolean hasOverlay(ShardReader reader, String address) {
         StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
         return mailbox != null && mailbox.hasOverlay();
@@ -45,7 +44,7 @@ public final class NestedCommits {
         List<Long> ids = commits.stream()
                 .filter(state -> !state.getDone())
                 .map(state -> state.getRepair().getScope())
-                .filter(NestedCommits::listsOnlyMailboxes)
+                .filter(UndoScopes::listsOnlyMailboxes)
                 .flatMap(scope -> scope.getAddressesList().stream())
                 .map(address -> MailboxId.of(new Address(address)).value())
                 .toList();
@@ -70,6 +69,30 @@ public final class NestedCommits {
                 : repair.toBuilder()
                         .setFirstStagePosition(commit.getCommitPosition())
                         .build();
+    }
+
+    /** Returns the nested undo that has reserved a mailbox which the running step of {@code commit} has yet to cut over, or zero. */
+    static long findAwaitedUndo(ShardReader reader, UndoState commit) {
+        if (commit.getDone() || commit.getReservedMailboxesCount() == 0) {
+            return 0;
+        }
+        return UndoRows.listCommittingStates(reader).stream()
+                .filter(other -> !other.getDone())
+                .map(UndoState::getRepair)
+                .filter(other -> listsOnlyMailboxes(other.getScope())
+                        && other.getScope().getAddressesList().stream()
+                                .anyMatch(address -> awaitsCutover(reader, commit, address)))
+                .mapToLong(ResolvedRepair::getUndo)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static boolean awaitsCutover(ShardReader reader, UndoState commit, String address) {
+        StoredMailbox mailbox = reader.findMailbox(MailboxId.of(new Address(address)));
+        return mailbox != null
+                && !mailbox.hasAppliedUndo(commit.getRepair().getUndo())
+                && UndoScopes.contains(commit.getRepair().getScope(), address)
+                && CommitStages.createStepPredicate(commit).test(address);
     }
 
     public static boolean isReserved(UndoState state, MailboxId id) {
