@@ -25,7 +25,8 @@ def reproduce_bug(options: argparse.Namespace) -> str | None:
         if options.scenario == "discarded":
             mailbox.deliver_email("phishing")
             if not options.control:
-                mailbox.expunge_first_message("INBOX")
+                # The reply to a plain STORE would show the message, which an undo then keeps in Junk.
+                mailbox.run_commands("SELECT INBOX", "STORE 1 +FLAGS.SILENT (\\Deleted)", "EXPUNGE")
             mailbox.commit_undo(point, filter="discard;")
         elif options.scenario == "uploaded":
             mailbox.run_intruder_commands("CREATE Hacked", ("APPEND Hacked", build_email("phishing")))

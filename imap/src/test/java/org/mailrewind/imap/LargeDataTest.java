@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,9 +27,6 @@ class LargeDataTest {
     private static final byte[] SMALL_EMAIL = "Subject: x\r\n\r\n".getBytes(UTF_8);
 
     private final String address = SERVER.createMailbox();
-
-    @AfterEach
-    void resetFeatureLevel() {}
 
     @Test
     void pagedCopyOverQuotaCopiesNothing() throws IOException {

@@ -125,7 +125,7 @@ class SmtpSessionTest extends SmtpFixture {
         String prefix = "Envelope-to: bob@example.com\r\nReceived: by mx\r\n";
         String suffix = "Subject: a\r\n\r\n" + "text\r\n".repeat(bodyLineCount);
         SmtpTestClient client = openSession(SMTP);
-        for (String record : List.of("cmVj\r\n\tb3Jk", "b3RoZXI=")) {
+        for (String record : List.of("cmVj\r\n\tb3Jk", "cmVj\r\n\tb3Jk", "b3RoZXI=")) {
             startData(client, "bob")
                     .send(prefix + "X-Mailrewind-Scan: " + record + "\r\n" + suffix + ".")
                     .expect("250");
@@ -135,6 +135,9 @@ class SmtpSessionTest extends SmtpFixture {
         DeliverEmail first = shards.listRequests(DELIVER).getFirst().getDeliver();
         DeliverEmail second = shards.listRequests(DELIVER).getLast().getDeliver();
         assertThat(first.getScanRecord().toStringUtf8()).isEqualTo("record");
+        DeliverEmail retry = shards.listRequests(DELIVER).get(1).getDeliver();
+        assertThat(retry.getFingerprint()).isEqualTo(first.getFingerprint());
+        assertThat(retry.getIdentity()).isEqualTo(first.getIdentity());
         assertThat(second.getScanRecord().toStringUtf8()).isEqualTo("other");
         assertThat(second.getFingerprint()).isNotEqualTo(first.getFingerprint());
     }

@@ -164,16 +164,6 @@ public final class FolderView {
         return absentUids.subtract(listedRange).subtract(expungedUids.intersect(absentUids));
     }
 
-    /** Returns those of {@code ranges} that have UIDs outside the view, none of which the client can know to be gone. */
-    public UidSet findUnlistedRanges(UidSet ranges) {
-        UidSet absentUids = ranges.subtract(uids.intersect(ranges));
-        UidSet knownAbsentUids = absentUids.subtract(removeKnownAbsentUids(absentUids));
-        return filterRanges(
-                ranges,
-                (first, last) -> !absentUids.between(first, last).isEmpty()
-                        && knownAbsentUids.between(first, last).isEmpty());
-    }
-
     /**
      * Returns those of {@code ranges} that span one of {@code unknownUids}, or have an absent UID as a bound. UID 1 as a
      * lower bound only stands for the start of the folder.

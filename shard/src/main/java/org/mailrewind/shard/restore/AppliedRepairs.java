@@ -1,11 +1,9 @@
 package org.mailrewind.shard.restore;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.Address;
 import org.mailrewind.model.Verbs;
 import org.mailrewind.model.proto.HistoryRecord;
@@ -15,7 +13,6 @@ import org.mailrewind.replay.plan.ActiveRepairs.BoundedRepair;
 import org.mailrewind.shard.undo.state.ShardPlan;
 import org.mailrewind.shard.undo.state.StageRanges;
 import org.mailrewind.shard.undo.state.UndoRows;
-import org.mailrewind.shard.undo.worker.RepairedDiscards;
 import org.mailrewind.store.ShardView;
 import org.mailrewind.store.StoredMailbox;
 
@@ -23,7 +20,6 @@ import org.mailrewind.store.StoredMailbox;
 final class AppliedRepairs {
     private final ShardView view;
     private final Address address;
-    private final StoredMailbox mailbox;
 
     /** In the order of the Cutovers. */
     private final Map<Long, Long> cutoverPositionsByUndo = new LinkedHashMap<>();
@@ -32,12 +28,10 @@ final class AppliedRepairs {
     private final ActiveRepairs activeRepairs;
     private final RecordOutline outline = new RecordOutline();
     private long lastCutoverPosition;
-    private @Nullable Long2LongMap discardingUndosByEmail;
 
     AppliedRepairs(ShardView view, Address address, StoredMailbox mailbox) {
         this.view = view;
         this.address = address;
-        this.mailbox = mailbox;
         // The horizon crosses an undo only whole, so the Cutover and the repair outlast each verb that they cancel.
         mailbox.getHistory().visitLayoutEntries(mailbox.getHorizon().position(), this::addRepair, _ -> {});
         activeRepairs = new ActiveRepairs(repairs);
@@ -74,24 +68,5 @@ final class AppliedRepairs {
         }
         byte[] bytes = record.toByteArray();
         return activeRepairs.findCancellingCutover(outline.read(bytes, 0, bytes.length));
-    }
-
-    /** Returns whether a repair in force discards the email, and has cut the mailbox over after {@code position}. */
-    boolean isDiscardedAfter(long emailId, long position) {
-        if (!hasLaterCutover(position)) {
-            return false;
-        }
-        if (discardingUndosByEmail == null) {
-            discardingUndosByEmail = RepairedDiscards.findDiscardingUndos(
-                    view,
-                    address,
-                    mailbox,
-                    repairs.stream()
-                            .map(BoundedRepair::repair)
-                            .filter(repair -> !activeRepairs.isReverted(repair.undo()))
-                            .toList());
-        }
-        long undo = discardingUndosByEmail.get(emailId);
-        return position < cutoverPositionsByUndo.getOrDefault(undo, 0L);
     }
 }

@@ -31,7 +31,9 @@ import org.mailrewind.model.proto.NamedMessage;
 import org.mailrewind.model.proto.RestoredMessage;
 import org.mailrewind.model.proto.Verb;
 import org.mailrewind.shard.restore.FolderTimeline.FolderName;
+import org.mailrewind.store.FamilyFinder;
 import org.mailrewind.store.HistoryCursor;
+import org.mailrewind.store.StoredEmail;
 import org.mailrewind.store.StoredMailbox;
 
 /** The removals of one {@link EmailWindow} that no repair in force has cancelled or overridden, from one pass over the history. */
@@ -55,8 +57,8 @@ final class RemovalHistory {
             long arrival,
             boolean isOfDeletedFolder) {}
 
-    /** One message of a Restore that is in force. */
-    record Restoration(EmailId emailId, long position, long operationId, FolderName folder) {}
+    /** One message of a Restore that is in force. {@code destination} is the name that {@code folder} had then. */
+    record Restoration(EmailId emailId, long position, long operationId, FolderName folder, String destination) {}
 
     /** The folder of a message without the cancelled transfer that the Cutover at {@code endPosition} takes back. */
     private record MoveSource(FolderName folder, long endPosition) {}
@@ -88,7 +90,7 @@ final class RemovalHistory {
 
     private final Long2ObjectMap<MoveSource> sourcesByMessage = new Long2ObjectOpenHashMap<>(0);
 
-    /** By email, the Cutover that cancels its Append, which had no source. */
+    /** By email, the Cutover that cancels its Append, unless that copied a source unaltered. */
     private final Long2LongMap uploadCutoversByEmail = new Long2LongOpenHashMap(0);
 
     /** The emails that a verb in force has named other than to remove them. An undo keeps such an email in Junk. */
@@ -144,11 +146,10 @@ final class RemovalHistory {
                 memory.accept(ID_ENTRY_SIZE_BYTES);
                 cancelledImportIds.add(record.getPosition());
             }
-            if (verb.hasAppend() && verb.getMessagesCount() == 0 && window.isRelevant(record.getPosition())) {
-                putEntry(uploadCutoversByEmail, record.getPosition(), cutoverPosition);
-            }
-            if (verb.hasMove() || verb.hasCopy() || verb.hasAppend()) {
+            if (verb.hasMove() || verb.hasCopy()) {
                 visitCancelledTransfer(record, cutoverPosition);
+            } else if (verb.hasAppend() && record.getOperationId() == 0 && window.isRelevant(record.getPosition())) {
+                visitCancelledUpload(record, cutoverPosition);
             }
             mailbox.getHistory()
                     .visitLayoutEvents(record, event -> folders.followCancelledEvent(event, cutoverPosition));
@@ -174,6 +175,22 @@ final class RemovalHistory {
             }
             visitRestore(record);
         }
+    }
+
+    private void visitCancelledUpload(HistoryRecord record, long cutoverPosition) {
+        EmailId emailId = new EmailId(record.getPosition());
+        for (NamedMessage source : record.getVerb().getMessagesList()) {
+            EmailId sourceId = new EmailId(source.getEmailId());
+            if (mailbox.getEmails().find(emailId) != null
+                    && mailbox.getEmails().find(sourceId) != null
+                    && new FamilyFinder(mailbox).haveEqualContent(emailId, sourceId)) {
+                visitCancelledTransfer(record, cutoverPosition);
+                return;
+            }
+            // The user's deletion of an altered copy can have reached its source, so the copy is never omitted.
+            memory.accept(usedEmailIds.add(emailId.value()) ? ID_ENTRY_SIZE_BYTES : 0);
+        }
+        putEntry(uploadCutoversByEmail, emailId.value(), cutoverPosition);
     }
 
     /** A cancelled copy or upload stands for its source, whose own removal may be cancelled too. */
@@ -216,16 +233,24 @@ final class RemovalHistory {
         long emailId = images.getEmailId();
         FolderName folder = findFolder(images.getMessageId(), images.getBefore().getFolder(), position);
         boolean isCancelledUpload = position < uploadCutoversByEmail.get(emailId);
-        if (!isCancelledUpload && !repairs.isDiscardedAfter(emailId, position)) {
+        if (!isCancelledUpload && !(repairs.hasLaterCutover(position) && isDiscarded(emailId))) {
             return folder;
         }
-        if (!usedEmailIds.contains(emailId) && !(isCancelledUpload && mayReplaceOriginal(emailId))) {
+        if (emailId > mailbox.getHorizon().position()
+                && !usedEmailIds.contains(emailId)
+                && !(isCancelledUpload && mayReplaceOriginal(emailId))) {
             return null;
         }
         boolean isPlacedByUser = movedMessageIds.contains(images.getMessageId())
                 || (new MessageId(images.getMessageId()).getPosition() != emailId
                         && !sourcesByMessage.containsKey(images.getMessageId()));
         return isPlacedByUser ? folder : folders.getFolder(FolderNames.JUNK);
+    }
+
+    /** Every Cutover keeps this up to date, also for an email without a live message. */
+    private boolean isDiscarded(long emailId) {
+        StoredEmail email = mailbox.getEmails().find(new EmailId(emailId));
+        return email != null && email.usage().discarded();
     }
 
     /** The user's deletion of an upload can have reached an original, which has no removal in force and so would not return. */
@@ -270,7 +295,8 @@ final class RemovalHistory {
                         new EmailId(message.getEmailId()),
                         record.getPosition(),
                         record.getOperationId(),
-                        folders.getFolder(record.getVerb().getRestore().getDestination())));
+                        folders.getFolder(record.getVerb().getRestore().getDestination()),
+                        record.getVerb().getRestore().getDestination()));
             }
         }
     }

@@ -141,10 +141,22 @@ final class RestoreSelection {
                 mailbox, finder, last.emailId(), Objects.requireNonNull(families.get(last.emailId())));
         // A client can move a restored message to a disposal folder before the next selection, which would restore it
         // again.
-        boolean isRestored =
-                restorations.stream().anyMatch(restoration -> restoration.operationId() == request.getOperationId());
+        List<Restoration> ownRestorations = restorations.stream()
+                .filter(restoration -> restoration.operationId() == request.getOperationId())
+                .toList();
+        boolean isRestored = ownRestorations.stream()
+                .anyMatch(restoration -> restoration.destination().equals(getDestination(last))
+                        || restoration.folder().value.equals(getDestination(last))
+                        || !mailbox.getFeatureLevel().isAtLeast(FeatureLevel.RELEASE_0_5));
+        // An earlier page may have returned the email to a deleted folder.
+        List<Message> earlierLive = live.stream()
+                .filter(message -> message.folder().equals(getDestination(last))
+                        || ownRestorations.stream()
+                                .noneMatch(restoration ->
+                                        restoration.position() == message.id().getPosition()))
+                .toList();
         Map<String, RemovedMessage> selectedByFolder = new HashMap<>(2);
-        if (!isRestored && !RestoreCommands.isPresent(live, getDestination(last), false)) {
+        if (!isRestored && !RestoreCommands.isPresent(earlierLive, getDestination(last), false)) {
             selectedByFolder.put(getDestination(last), last);
         }
         int firstFolderCount = selectedByFolder.size();
@@ -164,7 +176,7 @@ final class RestoreSelection {
             if (window.contains(message.emailId().value())) {
                 messages.add(message);
                 sizeBytes += getSizeBytes(message);
-                if (selectedByFolder.size() > firstFolderCount) {
+                if (selectedByFolder.size() > firstFolderCount || !ownRestorations.isEmpty()) {
                     countsBySecondFolderEmail.merge(message.emailId(), 1, Integer::sum);
                 }
             }

@@ -162,6 +162,22 @@ class RestoreCommandsTest extends ShardFixture {
         assertThat(shard.listMessages("Work")).isEmpty();
     }
 
+    @Test
+    void lastRemovalReturnsAfterAPageWithItsDeletedFolder() {
+        shard.deliverMany(1, "INBOX");
+        shard.write(Requests.createFolder("Client"));
+        shard.write(copy(selectAll("INBOX"), "Client"));
+        shard.write(Requests.deleteFolder("Client"));
+        shard.write(addFlags(selectAll("INBOX"), "\\Deleted"));
+        shard.write(expunge(selectAll("INBOX")));
+        shard.apply(Command.newBuilder().setStartRestore(REQUEST));
+
+        restoreInWindows(1);
+
+        assertThat(shard.listMessages("Client")).hasSize(1);
+        assertThat(shard.listMessages("INBOX")).hasSize(1);
+    }
+
     private List<EmailId> listEmailIds(String folder) {
         return shard.listMessages(folder).stream()
                 .map(message -> message.emailId())

@@ -154,6 +154,36 @@ class RestoreSelectionTest extends UndoFixture {
     }
 
     @Test
+    void mailReturnsOnceACancellationEndsItsDiscard() {
+        createFolder("Invoices");
+        call(Requests.deleteFolder("Invoices").setClientAddress(CLIENT));
+        call(Requests.deliver("invoice"));
+        emptyFolder("INBOX");
+        runUndo(Repair.newBuilder()
+                .setFilterSource("require \"mailbox\"; if not mailboxexists \"Invoices\" { discard; }"));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("INBOX: invoice");
+    }
+
+    @Test
+    void cancelledForgeryReturnsToJunk() {
+        call(Requests.deliver("original"));
+        call(Requests.fetch(getFolderId("INBOX"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        MailboxRequest.Builder upload = Requests.append("Archive", "forged").setClientAddress(CLIENT);
+        upload.getAppendBuilder().setContent(createContent("forged", "Message-ID: <original@example.net>"));
+        call(upload);
+        emptyFolder("Archive");
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+
+        restoreFolder("");
+
+        assertThat(listMessages()).containsExactly("INBOX: original", "Junk: forged");
+    }
+
+    @Test
     void discardOutlastsTheRevertOfALaterUndo() {
         call(Requests.deliver("phishing"));
         emptyFolder("INBOX");
