@@ -34,3 +34,9 @@ The same logs showed 102 hand-overs of 96 shards in one commit without a fault, 
 
 **Tests.** `CampaignTest.voterDefersItsCampaignOnceForAReadyCandidate` uses a method that the fix added, so it was not seen to fail. `LeaderBalancerTest.slowHandOversMoveEachShardOfACommitOnce`
 and `commitWithErraticRatesMovesASixthOfTheShardsAtMost` failed with 8 moves of one shard, and 313 in all.
+
+## The clients' p99 in a commit (open)
+
+The full-size run also had a p99 of 231 ms against 114. In the runs above, reads were as slow as writes, which points to CPU contention and not to a queue behind cutovers.
+[A patch](../patches/undo-follower-apply-priority.patch) lets followers apply their recent cutovers at nice 7. It is not merged, because a shared machine cannot time a priority.
+`bench/undo-scenario standard --scale 0.4 --warmup-seconds 45` prints the p99 and the undo's duration.
