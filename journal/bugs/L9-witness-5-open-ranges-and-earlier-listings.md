@@ -23,6 +23,9 @@ bitmap, which takes megabytes for imported UIDs near 2^32.
 **A regression of this fix,** found by a tester (a model): after a listing, `UID STORE 1:<UIDNEXT-1>` marked rescued mail read if the last UID was retired. That range now shows nothing
 about the client (`storeToAllAssignedUidsAfterAListingNamesNoRetiredUid`).
 
+**A further case,** found by another: with UIDs 2 and 3 retired, `*` is UID 1, so `UID STORE 2:* +FLAGS (\Deleted)` deleted a message that the client never meant. An open range is now refused for
+a deletion too, and `N:*` reaches nothing below N while a later UID is forwarded (`rangeFromARetiredUidToStarSparesAnEarlierMessage`).
+
 **No fix is possible** in two cases, which are now limits. After the server has told the session that UID 2 is gone, `1:3` is what an up-to-date client
 sends for 1 and 3: applying it moves mail that this client never meant, and no command could end a refusal. `1:*` is the same bytes whatever the client knows, so it names no UID.
 A forwarded `\Deleted` without a copy is skipped on purpose, and a notice reports it.

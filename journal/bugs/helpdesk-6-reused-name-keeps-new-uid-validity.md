@@ -9,4 +9,4 @@ that the guide promises.
 
 **Test.** `history/helpdesk_recreated_folder_keeps_new_uid_validity`.
 
-Open.
+**This is a limit,** which the undo rules now state. Clients may have seen the replacement's higher UIDVALIDITY under that name, and the value must not fall.

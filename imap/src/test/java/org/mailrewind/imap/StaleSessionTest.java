@@ -274,6 +274,7 @@ class StaleSessionTest {
                 "UID STORE 1:3 +FLAGS Red",
                 "UID STORE 1:3 FLAGS Red",
                 "UID STORE 2:* +FLAGS Red",
+                "UID STORE 2:* +FLAGS \\Deleted",
                 "UID MOVE 2:* Sent",
                 "UID COPY 2:9 Sent"
             })
@@ -285,6 +286,15 @@ class StaleSessionTest {
         assertThat(runAndListMessages("NOOP")).isEqualTo("INBOX 3, Archive 2");
         assertThat(runAndListMessages("OTHER UID FETCH 1:* FLAGS; OTHER " + command))
                 .containsPattern("Archive 2(,|$)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID STORE 2:* +FLAGS \\Deleted; EXPUNGE", "UID MOVE 2:* Sent"})
+    void rangeFromARetiredUidToStarSparesAnEarlierMessage(String commands) throws IOException {
+        SERVER.cutOver(address, "INBOX", UidSet.of(2, 3), "Archive");
+
+        assertThat(runAndListMessages("SELECT INBOX; UID SEARCH ALL; " + commands))
+                .isEqualTo("INBOX 1, Archive 2, Archive 3");
     }
 
     @Test

@@ -34,7 +34,19 @@ final class WriteSet {
         writtenUids = messages.byUid() || messages.set().hasSavedResult()
                 ? view.resolveAsWritten(messages.set(), messages.byUid())
                 : UidSet.EMPTY;
-        namedUids = view.resolveForWrite(messages.set(), messages.byUid());
+        namedUids = view.resolveForWrite(
+                hasRetiredStar() ? messages.set().withoutStar() : messages.set(), messages.byUid());
+    }
+
+    /** Returns whether {@code N:*} would reach a message below N only because a cutover has moved the later ones. */
+    private boolean hasRetiredStar() {
+        UidSet starBounds = messages.set().starBounds();
+        if (!messages.byUid() || starBounds.isEmpty() || starBounds.getFirst(0) <= view.getLastUid()) {
+            return false;
+        }
+        UidSet laterUids = UidSet.ALL.between(starBounds.getFirst(0), folder.getReceivedUidNext() - 1);
+        return !laterUids.isEmpty()
+                && !folder.findForwardedUids(laterUids).uids().isEmpty();
     }
 
     /** For a change of flags other than \Deleted, which may also follow a range that the client built offline. */
@@ -109,7 +121,8 @@ final class WriteSet {
 
     /** For adding \Deleted. */
     Selection selectForDeletion() {
-        UidSet uids = addMovedUids();
+        // No range adds a retired UID to a deletion, but an open one can be refused.
+        UidSet uids = addQueuedUids(addMovedUids(), UidSet.EMPTY);
         UidSet copiedUids = findCopiedUids(uids);
         Selection.Builder selection = createSelection(uids);
         return (copiedUids.isEmpty() ? selection : selection.setCopiedUids(copiedUids.toProto())).build();
