@@ -39,3 +39,7 @@ Deleted with the code that they tested:
   `upgrade_accepts_regex_that_hangs_old_nodes`. `operator/rolling_upgrade_of_old_cluster_is_refused` shows that their mixed clusters cannot arise.
 
 The other scripts of mixed clusters now start from 0.4.0, and those of old data upgrade by a full stop.
+A second reader (a model) found that three of them had so lost a trigger that a full stop still has. `recovery/forced_recovery_after_full_stop_reuses_uids` and
+`operator/full_stop_commits_replay_of_old_release` cover two. A replica that a recovery by 0.2.0 has moved was only checked once by hand, and kept its mail.
+
+Not fixed: `cluster restart` of a local 0.3.0 cluster with one storage node probably waits in vain for its locked-out front-end. `cluster down` and `cluster up` finish that upgrade.
