@@ -31,11 +31,9 @@ client-2, guard-2 and record-1. Nor has one tried the fixes of the three regress
 
 ## Backup and export
 
-- A discarded history that still has a leader can start a later run, which a restore without `--at` prefers.
+The leads on the store are in [witness-8](../bugs/witness-8-damaged-log-batch.md).
+
 - Blocks of an unfinished checkpoint are never deleted, so repeated failures can fill the store.
-- A damaged block that is still listed passes the audit, and the pruner can then delete the last intact checkpoint.
-- Pruning while uploads fail is not announced, so after a failover `backup status` can claim deleted instants.
-- `LogCoverage.selectRanges` does not try an overlapping batch if the selected one is damaged.
 - A user who keeps setting `\Deleted` can fail an export.
 - `backup restore --mailbox` cannot write a folder whose encoded name exceeds 255 bytes.
 - The status tells the operator to import each Maildir of kept data, which includes `.discarded` and `.removed`.
@@ -78,6 +76,5 @@ start of a replay without a fault (`campaign --seed 52`), and two undos that mis
 - The check before a folder's `DELETE` examines only one page of recent mail.
 - `UID FETCH` and `UID SEARCH` of `N:*` can return the view's last message as well as an unannounced one.
 - Seen once: cancelling an import together with an intruder's `MOVE` left an email in Trash that a later import had confirmed.
-- Seen: `backup status` keeps a gap after its log batch returns.
 - Seen at full size, in 0.4.0 too: replicas restart (16 and 26 times), and a few checkpoints fail to be written.
 - Two `undo/paged_copy_*` scripts got `NO [INUSE]` on a loaded machine, and were not run again.
