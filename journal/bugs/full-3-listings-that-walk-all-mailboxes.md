@@ -8,6 +8,9 @@
 
 A shard's page now also ends after 400 ms, and each response has the share of the mailbox ids that the listing has passed, which the command shows.
 
+With 4,000 mailboxes and 160,000 deliveries on one node, and other load on the machine, the first of 4,000 rows came after 1.6 to 1.7 s and the last after 1.9 to 2.5 s,
+in three runs. The undo's rewind and replay took 3.4 s.
+
 **runbook2-6.** Without `--id`, each page selected the default undo anew, so another operator's commit ended the listing early with status 0. The page token now names the undo
 and its revision; a revised repair gets 409.
 
