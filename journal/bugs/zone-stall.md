@@ -38,5 +38,10 @@ and `commitWithErraticRatesMovesASixthOfTheShardsAtMost` failed with 8 moves of 
 ## The clients' p99 in a commit (open)
 
 The full-size run also had a p99 of 231 ms against 114. In the runs above, reads were as slow as writes, which points to CPU contention and not to a queue behind cutovers.
-[A patch](../patches/undo-follower-apply-priority.patch) lets followers apply their recent cutovers at nice 7. It is not merged, because a shared machine cannot time a priority.
-`bench/undo-scenario standard --scale 0.4 --warmup-seconds 45` prints the p99 and the undo's duration.
+[A patch](../patches/undo-follower-apply-priority.patch) lets followers apply their recent cutovers at nice 7. It is not merged, because its median lies within the range without it.
+These are four alternating runs of `bench/undo-scenario standard --scale 0.4 --warmup-seconds 45` on an idle machine.
+
+| Build | p99, ms | Undo, s |
+| --- | --- | --- |
+| 3adefa886 | 170; 150; 90; 208 | 3.74; 3.07; 2.67; 3.59 |
+| With the patch | 121; 137; 111; 122 | 3.33; 3.36; 3.42; 3.65 |
