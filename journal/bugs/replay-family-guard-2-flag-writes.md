@@ -17,7 +17,10 @@ write of that kind, other than an opening, reads only its messages. Replay appli
 | Every message was marked for the stage. | A family's result is compared once per catch-up (`TouchedMessages`). |
 | A live write read every row of a guarded family. | It stops at the first unnamed messages that show that the guard stays. |
 
-**What remains.** Replay still copies the family's array of references for each such verb. A cancelled verb, a `COPY` or forwarded write to a guarded family,
+At first a forwarded `STORE` still read the family. With 262,144 copies, `history/body_fetch_fails_during_cutover.one-family` then had 114 failed reads and a commit of 325 s. With that write
+included, it had none and 166 s. Each is one run on a saturated machine.
+
+**What remains.** Replay still copies the family's array of references for each such verb. A cancelled verb, a `COPY` or forwarded deletion in a guarded family,
 and the one verb that ends its guard still visit every message.
 
 **Tests.** `LargeFamilyTest`, `MessageGroupsTest`; both property tests run every such verb through the new path. `history/large_family_slows_replay.py`,

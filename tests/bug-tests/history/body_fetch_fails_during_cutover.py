@@ -4,7 +4,7 @@
 Trigger: no fault. An undo moves 262,144 messages of one mailbox. During the commit, one session keeps adding a keyword to
 messages spread over that folder, so the cutover refuses the mailbox's writes. A second session reads an email in INBOX that
 the undo does not touch and that already has \\Seen. `--control` reads it with `BODY.PEEK[]`. The messages are
-64 copies of each of 4,096 emails or, with `--scenario one-family`, all copies of one, which is too slow (replay-family).
+64 copies of each of 4,096 emails or, with `--scenario one-family`, all copies of one (replay-family).
 
 Expected: "During undo, reads stay available" (P6), and "Reads go on" while writes are refused (docs/design/storage.md).
 

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.MailboxState;
@@ -67,8 +68,8 @@ class LargeFamilyTest extends ReplayScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void liveWriteLoadsNoGuardedFamilyThatKeepsOtherMessages(boolean moves) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void liveWriteLoadsNoGuardedFamilyThatKeepsOtherMessages(boolean moves, boolean isForwarded) {
         MessageId id = deliverWithCopies();
         repairFilter("INBOX");
         Guard guard = mailbox.state.getMessage(id).guard();
@@ -85,7 +86,7 @@ class LargeFamilyTest extends ReplayScenario {
                 HistoryRecord.newBuilder()
                         .setPosition(100)
                         .setVerb((moves ? TestVerbs.moveTo("Trash") : TestVerbs.addFlags("label"))
-                                .addMessages(mailbox.nameMessage(id))));
+                                .addMessages(mailbox.nameMessage(id).toBuilder().setForwarded(isForwarded))));
 
         assertThat(methodNames).contains("putMessage").doesNotContain("listFamily");
         assertThat(mailbox.state.getMessage(id).guard()).isEqualTo(guard);

@@ -189,7 +189,7 @@ public final class LiveVerbs implements RuleContext {
                 || verb.hasAppend()
                 || Verbs.isOpening(verb)
                 || (destination != null && Guards.isInboxOrHome(destination, guard))
-                || verb.getMessagesList().stream().anyMatch(NamedMessage::getForwarded)) {
+                || (Verbs.isDeletion(verb) && verb.getMessagesList().stream().anyMatch(NamedMessage::getForwarded))) {
             return false;
         }
         class RemainingMembers implements Predicate<Message> {
