@@ -17,3 +17,8 @@ that has seen it lead, reaches them in those 5 s. A resume with two learners wai
 **Tests.** `RestoredDiskTest.currentDisksThatRestartTogetherNeedNoThirdVoter` and `disksThatRestartTogetherWaitForEveryVoterAfter` replace
 `currentDisksThatRestartTogetherWaitForEveryVoter`, which asserted the bug. `MultipleFaultTest.uncommittedEntryOfADamagedReplicaDoesNotStopARestartedGroup` has the long
 stop, and `VoterReplacementTest` the learners. `RaftModel` takes the new step in every scenario with continuity. Two cases of `RecoveryIT` now simulate a reboot to reach their commands.
+
+Eleven script files in `tests/bug-tests` also gained a simulated reboot, because they need a shard without a leader to reach `cluster resume` or a forced recovery,
+and two continuous replicas now elect one. In `resume_with_incomplete_log_loses_mail.py`, `resume_with_restored_disk_serves_stale_mail.py` and
+`lossy_resume_reuses_identifiers.py`, that reboot disables the new step beside a restored or incomplete disk. Their `continuous` scenarios omit it, and accept
+either no service or all acknowledged mail under its identifiers.

@@ -3,8 +3,9 @@
 
 Trigger:  storage2 is backed up and storage3 is killed. A client sees a new email and flags an old one. storage2 is restored
           and resumes with storage3, and other mail arrives. Then storage1 returns and is discarded. With --control,
-          nothing is restored.
+          nothing is restored. storage3 reboots, except in the scenario `continuous`.
 Expected: no UID or EMAILID names two emails, QRESYNC corrects the client's cache, and the lost email is kept in a file.
+          In `continuous`, the shard does not serve before storage1 returns, or it serves every email under its identifiers.
 Got:      the new email had the lost one's UID and EMAILID, QRESYNC reported nothing, and the lost email was erased.
 """
 
@@ -15,6 +16,7 @@ import time
 
 sys.dont_write_bytecode = True
 from cluster_harness import Cluster, log_progress, poll_until, run_main
+from continuous_replica_support import check_continuous_restart
 from forced_recovery_reuses_identifiers import ADDRESS, read_identifiers
 
 
@@ -24,6 +26,13 @@ def select_inbox(cluster: Cluster, parameters: str = "(CONDSTORE)") -> dict[str,
         session.xatom("ENABLE", "QRESYNC")
         session.xatom("SELECT", "INBOX", parameters)
         return dict(session.untagged_responses)
+
+
+def check_identifiers(cluster: Cluster, before: dict) -> str | None:
+    """Returns a violation if an identifier of `before` now names another email."""
+    after = read_identifiers(cluster)
+    reused = sorted(key for key in before.keys() & after.keys() if before[key] != after[key])
+    return f"these identifiers name another email after the restart: {reused}" if reused else None
 
 
 def run_scenario(arguments: argparse.Namespace) -> str | None:
@@ -45,15 +54,16 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
         cluster.restart_frontend()
         if not arguments.control:
             cluster.restore_data_directory(2, cluster.directory / "backup")
+        if arguments.scenario == "continuous":
+            return check_continuous_restart(cluster, ADDRESS, {1: "first", 2: "lost"}) or check_identifiers(cluster, before)
         cluster.start_node(2)
         cluster.start_after_reboot(3)
         cluster.wait_until_leaderless(2, 3)
         if not cluster.resume_cluster():
             return None
         cluster.deliver_emails(ADDRESS, "after", 3)
-        after = read_identifiers(cluster)
-        if reused := sorted(key for key in before.keys() & after.keys() if before[key] != after[key]):
-            return f"these identifiers name another email after the resume: {reused}"
+        if violation := check_identifiers(cluster, before):
+            return violation
         uid_validity = int(cache["UIDVALIDITY"][0])
         changes = select_inbox(cluster, f"(QRESYNC ({uid_validity} {int(cache['HIGHESTMODSEQ'][0])} 1:2))")
         log_progress(f"QRESYNC: {changes}")
@@ -74,4 +84,5 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
 
 
 if __name__ == "__main__":
-    run_main(run_scenario, __doc__, 22400)
+    run_main(run_scenario, __doc__, 22400,
+             lambda parser: parser.add_argument("--scenario", choices=("rebooted", "continuous"), default="rebooted"))
