@@ -17,6 +17,7 @@ import org.mailrewind.model.MemoryMeter;
 import org.mailrewind.model.proto.ChangeRecord;
 import org.mailrewind.model.proto.HistoryRecord;
 import org.mailrewind.model.proto.LayoutEvent;
+import org.mailrewind.model.proto.MailboxDiff;
 import org.mailrewind.store.kv.Cursor;
 import org.mailrewind.store.kv.Decoder;
 import org.mailrewind.store.kv.Encoder;
@@ -73,11 +74,16 @@ public final class HistoryTable {
 
     /** Visits the reported change records of an outline's Cutover, if it is one, in constant memory and any order. */
     public void visitChanges(HistoryRecord outline, Consumer<ChangeRecord> visitor) {
+        visitDiffPieces(outline, piece -> piece.getChangesList().forEach(visitor));
+    }
+
+    /** Like {@link #visitChanges}, for pieces that hold all change records and discard marks of the Cutover's diff. */
+    public void visitDiffPieces(HistoryRecord outline, Consumer<MailboxDiff> visitor) {
         StagedRecords staged = findStagedRecords(outline);
         if (staged == null) {
-            outline.getVerb().getCutover().getDiff().getChangesList().forEach(visitor);
+            visitor.accept(outline.getVerb().getCutover().getDiff());
         } else {
-            staged.visitChanges(visitor);
+            staged.visitDiffPieces(visitor);
         }
     }
 

@@ -104,13 +104,9 @@ public record StagedRecords(Rows rows, MailboxId mailbox, long stageId) {
         return record.build();
     }
 
-    /** Visits the reported change records, holding one row at a time. They are not sorted. */
-    void visitChanges(Consumer<ChangeRecord> visitor) {
-        visitFields(
-                MESSAGE,
-                LAYOUT_DIFF,
-                MailboxDiff.parser(),
-                piece -> piece.getChangesList().forEach(visitor));
+    /** Visits pieces that add up to the diff, holding one row at a time. Their records are not sorted. */
+    void visitDiffPieces(Consumer<MailboxDiff> visitor) {
+        visitFields(MESSAGE, LAYOUT_DIFF, MailboxDiff.parser(), visitor);
     }
 
     void visitLayoutEvents(Consumer<LayoutEvent> visitor) {

@@ -56,6 +56,13 @@ final class AppliedRepairs {
                 .toList();
     }
 
+    /** Returns the positions of all Cutovers after {@code position}, reverted ones too, in ascending order. */
+    List<Long> listCutoversAfter(long position) {
+        return cutoverPositionsByUndo.values().stream()
+                .filter(cutoverPosition -> position < cutoverPosition)
+                .toList();
+    }
+
     /** Returns whether a Cutover follows {@code position}. */
     boolean hasLaterCutover(long position) {
         return position < lastCutoverPosition;

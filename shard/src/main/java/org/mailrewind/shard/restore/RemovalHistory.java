@@ -42,6 +42,7 @@ final class RemovalHistory {
     static final int ENTRY_SIZE_BYTES = 600;
 
     private static final int ID_ENTRY_SIZE_BYTES = 64;
+    private static final int DISCARD_MARK_SIZE_BYTES = 32;
 
     /**
      * @param flags without \Deleted
@@ -100,6 +101,9 @@ final class RemovalHistory {
     private final LongSet movedMessageIds = new LongOpenHashSet(0);
 
     private @Nullable LongSet cancelledRemovalHashes;
+
+    /** By Cutover position and email, the discard marks that the Cutover changed. Read on demand. */
+    private final Long2ObjectMap<Long2ObjectMap<Boolean>> discardMarksByCutover = new Long2ObjectOpenHashMap<>(0);
 
     /** The last Cutover in force that restored each message. */
     private final Long2LongMap cutoverPositionsByMessage = new Long2LongOpenHashMap(0);
@@ -233,7 +237,7 @@ final class RemovalHistory {
         long emailId = images.getEmailId();
         FolderName folder = findFolder(images.getMessageId(), images.getBefore().getFolder(), position);
         boolean isCancelledUpload = position < uploadCutoversByEmail.get(emailId);
-        if (!isCancelledUpload && !(repairs.hasLaterCutover(position) && isDiscarded(emailId))) {
+        if (!isCancelledUpload && !isDiscardedAfter(emailId, position)) {
             return folder;
         }
         if (emailId > mailbox.getHorizon().position()
@@ -247,10 +251,45 @@ final class RemovalHistory {
         return isPlacedByUser ? folder : folders.getFolder(FolderNames.JUNK);
     }
 
-    /** Every Cutover keeps this up to date, also for an email without a live message. */
-    private boolean isDiscarded(long emailId) {
-        StoredEmail email = mailbox.getEmails().find(new EmailId(emailId));
-        return email != null && email.usage().discarded();
+    /**
+     * Returns whether the email is discarded now, and was not at {@code position}. Every Cutover updates the mark in the email's
+     * row, also without a live message, and records each change of it.
+     */
+    private boolean isDiscardedAfter(long emailId, long position) {
+        StoredEmail email =
+                repairs.hasLaterCutover(position) ? mailbox.getEmails().find(new EmailId(emailId)) : null;
+        if (email == null || !email.usage().discarded()) {
+            return false;
+        }
+        for (long cutoverPosition : repairs.listCutoversAfter(position)) {
+            Long2ObjectMap<Boolean> marksByEmail =
+                    discardMarksByCutover.computeIfAbsent(cutoverPosition, this::readDiscardMarks);
+            Boolean isDiscarded = marksByEmail.get(emailId);
+            if (isDiscarded != null) {
+                return isDiscarded;
+            }
+        }
+        return false;
+    }
+
+    private Long2ObjectMap<Boolean> readDiscardMarks(long cutoverPosition) {
+        Long2ObjectMap<Boolean> marksByEmail = new Long2ObjectOpenHashMap<>(0);
+        try (HistoryCursor history = mailbox.getHistory().openOutlines(cutoverPosition - 1)) {
+            mailbox.getHistory().visitDiffPieces(history.next(), piece -> {
+                putDiscardMarks(marksByEmail, piece.getDiscardedEmailsList(), true);
+                putDiscardMarks(marksByEmail, piece.getUndiscardedEmailsList(), false);
+            });
+        }
+        return marksByEmail;
+    }
+
+    private void putDiscardMarks(Long2ObjectMap<Boolean> marksByEmail, List<Long> emailIds, boolean isDiscarded) {
+        for (long emailId : emailIds) {
+            if (window.isRelevant(emailId)) {
+                memory.accept(DISCARD_MARK_SIZE_BYTES);
+                marksByEmail.put(emailId, Boolean.valueOf(isDiscarded));
+            }
+        }
     }
 
     /** The user's deletion of an upload can have reached an original, which has no removal in force and so would not return. */

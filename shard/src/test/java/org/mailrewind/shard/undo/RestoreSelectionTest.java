@@ -168,6 +168,41 @@ class RestoreSelectionTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("INBOX: invoice");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"cancellation", "same discard", "reverted repair"})
+    void discardDoesNotApplyToMailThatWasDeletedAfterItsUndo(String laterUndo) {
+        call(Requests.deliver("invoice"));
+        call(Requests.addFlags(selectAll("INBOX"), "\\Flagged"));
+        runUndo(createFilterRepair("discard;"));
+        assertThat(listMessages()).singleElement().asString().startsWith("INBOX: invoice");
+        emptyFolder("INBOX");
+        call(Requests.createFolder("Unrelated").setClientAddress(CLIENT));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        if (laterUndo.equals("same discard")) {
+            runUndo(createFilterRepair("if true { discard; }"));
+        } else if (laterUndo.equals("reverted repair")) {
+            runUndo(createFilterRepair("keep;"));
+            runUndo(Repair.newBuilder().addRevertedUndos(3));
+        }
+
+        restoreFolder("INBOX");
+
+        assertThat(listMessages()).singleElement().asString().startsWith("INBOX: invoice");
+    }
+
+    @Test
+    void discardAppliesToMailThatWasDeletedBetweenTwoDiscards() {
+        call(Requests.deliver("phishing"));
+        runUndo(createFilterRepair("discard;"));
+        runUndo(createFilterRepair("keep;"));
+        emptyFolder("INBOX");
+        runUndo(createFilterRepair("if true { discard; }"));
+
+        restoreFolder("");
+
+        assertThat(listMessages()).isEmpty();
+    }
+
     @Test
     void cancelledForgeryReturnsToJunk() {
         call(Requests.deliver("original"));
