@@ -5,6 +5,13 @@
 **How it shows.** An intruder moves an imported email, and is cancelled. The owner flags it, a second import has it too, and the first import is cancelled.
 The email has the flags from before the intruder's `MOVE`. If the owner had moved it by `COPY` and `EXPUNGE`, it is in both folders.
 
-**Cause.** `FamilyTimeline.confirmImport` overwrites the live message with its entry in `displacedMessages`. Only a `Move` ends such an entry, and it follows no `SetFlags`, removal or `RenameFolder`.
+**Cause.** `FamilyTimeline.confirmImport` overwrote the live message with its entry in `displacedMessages`. Only a `Move` ended such an entry, and it followed no `SetFlags`, removal or `RenameFolder`.
 
-**Test.** `history/timeline_cancelled_import_drops_owners_flags`. Open.
+**Fix.** The entry also ends when a `Cutover` returns the message to a kept state, or the owner's verb leaves it kept in the entry's folder. Until then it follows the owner's flag changes, except `\Deleted`.
+
+**Limits,** by reading. If the undo that returned the message is reverted, and one undo then cancels both the intruder and the first import, the message stays where the intruder put it.
+An entry still follows no `RENAME`, so a message whose folder was renamed while it was displaced returns to the old name, or to INBOX.
+
+**Test.** `FamilyLinksTest.confirmedEmailKeepsFlagsSetAfterACancelledMove` and `confirmedEmailStaysOutOfAFolderThatTheUserEmptiedAfterAnUndo`; `history/timeline_cancelled_import_drops_owners_flags`.
+
+**Cost.** None in format. Replaying a `Cutover` reads the family's entries, which exist only under a cancelled import.

@@ -6,11 +6,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.model.EmailId;
+import org.mailrewind.model.Flags;
 import org.mailrewind.model.FolderNames;
 import org.mailrewind.model.Guard;
 import org.mailrewind.model.Message;
 import org.mailrewind.model.MessageId;
 import org.mailrewind.model.Verbs;
+import org.mailrewind.model.proto.FlagSet;
+import org.mailrewind.model.proto.SetFlags;
 import org.mailrewind.model.proto.Verb;
 
 /** One family on the timeline being computed. It applies the rules in their order; the package's other classes hold the rules. */
@@ -83,14 +86,23 @@ public final class FamilyTimeline {
 
     /** Follows what a record does live to the messages of revoked emails, which this timeline lacks. */
     private void trackDisplacedMessages(FamilyVerb verb, boolean isCancelled, Family before, Family after) {
+        if (displacedMessages != null && verb.verb().hasCutover()) {
+            for (Message image : List.copyOf(displacedMessages.listMessages())) {
+                // Once a Cutover has returned the message, its live state is current and the image is stale.
+                String folder = after.findKeptFolder(image.id());
+                if (folder != null && !folder.equals(before.findKeptFolder(image.id()))) {
+                    displacedMessages.removeMessage(image.id());
+                }
+            }
+        }
         for (FamilyVerb.Operand operand : verb.operands()) {
             Message message = before.findMessage(operand.id());
             if (message == null || !isRevoked(message.emailId())) {
                 continue;
             }
             if (!isCancelled) {
-                if (displacedMessages != null && verb.verb().hasMove()) {
-                    displacedMessages.removeMessage(message.id());
+                if (displacedMessages != null) {
+                    updateDisplacedImage(displacedMessages, message.id(), verb.verb(), after);
                 }
             } else if (message.isKept() && !message.folder().equals(after.findKeptFolder(message.id()))) {
                 displacedMessages = displacedMessages != null ? displacedMessages : new Family();
@@ -98,6 +110,23 @@ public final class FamilyTimeline {
                     displacedMessages.putMessage(message);
                 }
             }
+        }
+    }
+
+    /** Applies the uncancelled {@code verb} to the image of {@code id}, if {@code images} has one. An image never gains \Deleted. */
+    private static void updateDisplacedImage(Family images, MessageId id, Verb verb, Family liveAfter) {
+        Message image = images.findMessage(id);
+        if (image == null) {
+            return;
+        }
+        if (verb.hasMove() || image.folder().equals(liveAfter.findKeptFolder(id))) {
+            images.removeMessage(id);
+        } else if (verb.hasSetFlags()) {
+            SetFlags setFlags = verb.getSetFlags();
+            FlagSet flags = Flags.apply(image.flags(), setFlags.getOperation(), setFlags.getFlags());
+            images.putMessage(image.withFlags(Flags.remove(flags, Flags.of(Flags.DELETED))));
+        } else if (verb.hasConfirmSeen()) {
+            images.putMessage(image.withFlags(Flags.add(image.flags(), Flags.of(Flags.SEEN))));
         }
     }
 

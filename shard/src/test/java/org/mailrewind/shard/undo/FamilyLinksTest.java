@@ -15,6 +15,8 @@ import org.mailrewind.client.proto.MailboxRequest;
 import org.mailrewind.client.proto.Repair;
 import org.mailrewind.client.proto.Selection;
 import org.mailrewind.client.proto.UndoStep;
+import org.mailrewind.model.Flags;
+import org.mailrewind.model.proto.FlagSet;
 import org.mailrewind.model.proto.ShownLevel;
 import org.mailrewind.shard.machine.Requests;
 import org.mailrewind.store.FamilyFinder;
@@ -256,6 +258,50 @@ class FamilyLinksTest extends UndoFixture {
         runUndo(Repair.newBuilder().addCancelledOperations(1).addCancelledClients(CLIENT));
 
         assertThat(listMessages()).containsExactly("Archive: shared");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmedEmailKeepsFlagsSetAfterACancelledMove(boolean cancelsMoveFirst) {
+        MailboxRequest.Builder shared = importAndMoveToTrash();
+        if (cancelsMoveFirst) {
+            runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        }
+        call(Requests.addFlags(selectAll(cancelsMoveFirst ? "Archive" : "Trash"), "\\Flagged"));
+        startImport(2);
+        call(shared.setOperationId(2));
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1).addCancelledClients(CLIENT));
+
+        assertThat(listMessages()).containsExactly("Archive: shared");
+        FlagSet flags = readMailbox(
+                ADDRESS, mailbox -> mailbox.listMessages("Archive").getFirst().flags());
+        assertThat(Flags.hasAny(flags, Flags.FLAGGED)).isTrue();
+    }
+
+    @Test
+    void confirmedEmailStaysOutOfAFolderThatTheUserEmptiedAfterAnUndo() {
+        MailboxRequest.Builder shared = importAndMoveToTrash();
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        call(Requests.createFolder("Work"));
+        call(Requests.copy(selectAll("Archive"), "Work"));
+        emptyFolder("Archive");
+        startImport(2);
+        call(shared.setOperationId(2));
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+
+        assertThat(listMessages()).containsExactly("Work: shared");
+    }
+
+    /** Imports an email into Archive as operation 1, moves it to Trash as {@code CLIENT}, and returns the import's request. */
+    private MailboxRequest.Builder importAndMoveToTrash() {
+        MailboxRequest.Builder shared = upload("Archive", "shared").clearClientAddress();
+        shared.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(shared.setOperationId(1));
+        call(Requests.move(selectAll("Archive"), "Trash").setClientAddress(CLIENT));
+        return shared;
     }
 
     @Test
