@@ -16,7 +16,7 @@ a deleted home would come back to life. One row per name is too little: a folder
 reused UIDs. `UndoPropertyTest` found that at seed -3.
 
 **What remains.** The UIDVALIDITY is new after a gap in the history, whose lost entries may have used any UID; if the renamed folder outlasts the undo, since two folders would share a
-MAILBOXID; and if the name was lost below level 5. A write that a client queued for the old UIDs is not forwarded, because a client's verb had retired them.
+MAILBOXID; and if the name was lost below level 5. A write that a client queued for the old UIDs is refused (timeline-3).
 
 **Cost.** Two rows per renamed or deleted folder, for the retention window.
 

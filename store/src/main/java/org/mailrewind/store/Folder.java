@@ -16,10 +16,14 @@ public final class Folder {
     private static final int ID_IS_AMBIGUOUS = 8;
     private static final int HAS_RESERVED_UIDS = 16;
     private static final int HAS_OBJECT_ID = 32;
+    private static final int HAS_INHERITED_UIDS = 64;
 
     public final long id;
     /** The number in the MAILBOXID. It differs from {@link #id} if this folder continues one of the {@link FormerFolders}. */
     long objectId;
+
+    /** The UIDs up to this one belonged to the folders that this one continues, and are not forwarded. Zero without any. */
+    long lastInheritedUid;
 
     public String name;
     long uidValidity;
@@ -76,6 +80,10 @@ public final class Folder {
 
     public long getObjectId() {
         return objectId;
+    }
+
+    public long getLastInheritedUid() {
+        return lastInheritedUid;
     }
 
     public String getName() {
@@ -244,6 +252,9 @@ public final class Folder {
         if ((flags & HAS_OBJECT_ID) != 0) {
             folder.objectId = in.readVarint();
         }
+        if ((flags & HAS_INHERITED_UIDS) != 0) {
+            folder.lastInheritedUid = in.readVarint();
+        }
         folder.tailChunkIndex = in.readVarint();
         folder.tailChunk = UidChunk.decode(in);
         folder.lastStage = in.hasRemaining() ? StageSummary.decode(in) : null;
@@ -268,6 +279,7 @@ public final class Folder {
                         | (gapCount != 0 ? FOLLOWS_GAP : 0)
                         | (isIdAmbiguous ? ID_IS_AMBIGUOUS : 0)
                         | (objectId != id ? HAS_OBJECT_ID : 0)
+                        | (lastInheritedUid != 0 ? HAS_INHERITED_UIDS : 0)
                         | (reservedUidNext > uidNext ? HAS_RESERVED_UIDS : 0));
         if (gapCount != 0) {
             out.putVarint(gapCount).putVarint(skippedModseqs.size());
@@ -278,6 +290,9 @@ public final class Folder {
         }
         if (objectId != id) {
             out.putVarint(objectId);
+        }
+        if (lastInheritedUid != 0) {
+            out.putVarint(lastInheritedUid);
         }
         tailChunk.encode(out.putVarint(tailChunkIndex));
         if (lastStage != null) {

@@ -96,6 +96,7 @@ public final class FormerFolders {
         if (predecessor == null || getRemovedNames(diff).contains(predecessor.name)) {
             created.objectId = successor.objectId;
             created.uidValidity = successor.uidValidity;
+            created.lastInheritedUid = successor.uidNext - 1;
             created.isIdAmbiguous = successor.isIdAmbiguous;
             putHolder(created, timeMs);
         }

@@ -29,6 +29,10 @@ final class WriteSet {
     WriteSet(Session session, MessageSet messages) {
         this.messages = messages;
         folder = session.getSelectedFolder();
+        if (messages.byUid() && namesInheritedUid(messages.set(), folder.getLastInheritedUid())) {
+            throw ImapException.no("[EXPUNGEISSUED] A repair has restored this folder, and its messages have new UIDs;"
+                    + " fetch the folder's UIDs");
+        }
         view = folder.getView();
         moves = session.getPendingMoves();
         writtenUids = messages.byUid() || messages.set().hasSavedResult()
@@ -36,6 +40,19 @@ final class WriteSet {
                 : UidSet.EMPTY;
         namedUids = view.resolveForWrite(
                 hasRetiredStar() ? messages.set().withoutStar() : messages.set(), messages.byUid());
+    }
+
+    /** A range from UID 1 to {@code *} or beyond {@code lastInheritedUid} stands for the folder's present messages. */
+    private static boolean namesInheritedUid(SequenceSet set, long lastInheritedUid) {
+        if (lastInheritedUid == 0) {
+            return false;
+        }
+        UidSet ranges = FolderView.filterRanges(set.ranges(), (first, last) -> first > 1 || last <= lastInheritedUid);
+        return !set.singles()
+                .union(ranges)
+                .union(set.starBounds().startingAt(2))
+                .between(1, lastInheritedUid)
+                .isEmpty();
     }
 
     /** Returns whether {@code N:*} would reach a message below N only because a cutover has moved the later ones. */

@@ -58,6 +58,7 @@ public final class SelectedFolder {
     private final PendingChanges pending;
     private final boolean readOnly;
     private final String selectedName;
+    private final long lastInheritedUid;
     private final Set<String> keywords = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     /** The UIDs on which this session stored \Deleted. EXPUNGE names them, since a cutover may have retired them. */
     private final UidBitmap uidsMarkedDeleted = new UidBitmap();
@@ -78,6 +79,7 @@ public final class SelectedFolder {
         this.pending = new PendingChanges(view, folder.getStatus());
         this.readOnly = readOnly;
         this.selectedName = folder.getStatus().getName();
+        this.lastInheritedUid = Integer.toUnsignedLong(folder.getStatus().getLastInheritedUid());
         this.reportedModseq = folder.getStatus().getHighestModseq();
         keywords.addAll(folder.getKeywordsList());
     }
@@ -120,6 +122,11 @@ public final class SelectedFolder {
                 && session.getMailbox().findFolderStatus(selectedName).isPresent()) {
             throw ImapException.bye("The selected folder has been replaced; connect again");
         }
+    }
+
+    /** Returns the last UID that was assigned before a cutover created the folder again, or zero. */
+    public long getLastInheritedUid() {
+        return lastInheritedUid;
     }
 
     public long getReportedModseq() {

@@ -13,6 +13,7 @@ public final class Responses {
         return FolderStatus.newBuilder()
                 .setId(folder.getId())
                 .setObjectId(folder.getObjectId() == folder.getId() ? 0 : folder.getObjectId())
+                .setLastInheritedUid((int) folder.getLastInheritedUid())
                 .setName(folder.getName())
                 .setUidValidity((int) folder.getUidValidity())
                 .setIsIdAmbiguous(folder.isIdAmbiguous())

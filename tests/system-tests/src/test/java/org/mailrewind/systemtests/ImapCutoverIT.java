@@ -137,6 +137,34 @@ class ImapCutoverIT {
         }
     }
 
+    @Test
+    void writeToAnOldUidOfAReturnedFolderIsRefused() throws Exception {
+        String creatingFilter = "require [\"fileinto\", \"mailbox\"]; fileinto :create \"Bills\";";
+        CLUSTER.runUndo(point, creatingFilter);
+        CLUSTER.runUndo(point, REPAIRED_FILTER);
+        CLUSTER.runUndo(point, creatingFilter);
+        try (Transcript session = CLUSTER.openImap(address);
+                MailClient client = CLUSTER.login(address, 1)) {
+            assertThat(session.runImap("SELECT Bills")).anyMatch(line -> line.contains("[UIDNEXT 7]"));
+            for (String command : List.of(
+                    "UID STORE 1 +FLAGS \\Flagged",
+                    "UID STORE 1:3 +FLAGS \\Deleted",
+                    "UID STORE 2:* +FLAGS \\Flagged",
+                    "UID COPY 3,4 Archive",
+                    "UID MOVE 3 Archive",
+                    "UID EXPUNGE 2")) {
+                assertThat(session.exchangeImap(command).getLast()).as(command).contains("NO [EXPUNGEISSUED]");
+            }
+            assertThat(client.listSubjects("Archive")).isEmpty();
+
+            session.runImap("UID STORE 1:* +FLAGS.SILENT \\Seen");
+            session.runImap("STORE 1 +FLAGS.SILENT \\Flagged");
+            session.runImap("UID MOVE 4 Archive");
+            session.runImap("UID MOVE 1:6 Archive");
+            assertThat(client.listSubjects("Archive")).hasSize(3);
+        }
+    }
+
     /** More than 256 changes are staged, and reach a session as UID ranges instead of messages. */
     @Test
     void openSessionsFollowAStagedCutover() throws Exception {
