@@ -14,10 +14,10 @@ since the log goes on.
 **Cost.** One more copy in memory of each logged byte, until its sync. A disk that fails now and then returns to service
 each time.
 
-**Limits.**
+**Still open.**
 
 - A damaged replica that is one uncommitted entry ahead, after a reboot of all nodes, waits for `cluster resume`, which loses
-  nothing. No general fix exists (`damaged_log_with_uncommitted_entry_stops_shard.py`). In a second execution, follower B is copied just
+  nothing. No fix exists if the damage includes that entry; `damaged_log_with_uncommitted_entry_stops_shard.py` damages an earlier one. In a second execution, follower B is copied just
   before that entry and then syncs it, the leader answers the client, all lose power, and B is restored. The leader's record of the commit is
   not synced, so all files can be equal in both. Only one disk has lost data undetected, so the second execution must not continue without
   the entry. The damaged log cannot supply it, if the damage includes that entry. Copying it where it is readable was not attempted.

@@ -35,5 +35,5 @@ A program that writes to `N:*` without ever reading the folder is refused while 
 
 **Tests.** `StaleSessionTest`: `writeThatWouldSkipARetiredUidIsRefusedUntilTheFolderIsListed`, `rangeNamesRetiredUidsThatWereNeverAnnounced` and new cases of four others.
 `transferOfARangeWithAGapAndARetiredUidIsRefusedUntilTheFolderIsListed` had relied on witness-5, since its session had listed the folder; it now uses another session.
-`PagedWriteTest.unlistedRangeIsJudgedWhole` now runs at feature level 3, the last at which the shard judges the range. The script `range_with_gap_is_forwarded_in_later_page`
+`PagedWriteTest.unlistedRangeIsJudgedWhole` was moved to feature level 3, the last at which the shard judges the range, and then deleted with that level's traffic. The script `range_with_gap_is_forwarded_in_later_page`
 now accepts the refusal if it has changed nothing.

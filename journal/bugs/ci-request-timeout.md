@@ -15,6 +15,9 @@ fault tests, the other loss cases, `OutageIT` and the tests of `client` keep the
 suite, `UpgradeIT`, `MixedReleaseIT` and `DistributionIT` were left out. One failure was Selenium's fixed 3 s wait for its driver's exit, now ignored.
 In the other, `bench undo` read the status just after a freeze and found no front-end up; that window remains. Nodes of earlier releases ignore the property.
 
+A second reader (a model) found no check for lost mail or a wrong answer removed. It noted that stalls of 2 to 20 s now pass these tests, so that only the
+fault campaigns check P6, and that `LargeUndoIT` no longer runs with the shipped timeout.
+
 | Rejected | Why |
 | --- | --- |
 | Retries in the test clients | A repeated `APPEND`, or mail without a Message-ID, may then be stored twice, so exact counts could not be asserted. |

@@ -11,5 +11,3 @@
 | helpdesk-5 | A restore of several pages returns an email to a deleted folder, and omits its last removal: 72,892 of 140,000 messages with a heap of 256 MiB. | Pages go by folder name, and `RestoreSelection.selectRemovals` skips the last removal once the operation has restored the email anywhere. |
 
 **Tests.** `history/helpdesk_*.py`.
-
-Open.

@@ -1,5 +1,7 @@
 # Leads and gaps in the checks, during the work on 0.5.0
 
+[The last section](#after-the-third-round-of-fixes) is current. Most leads of the earlier ones have been fixed or dismissed, and journal/bugs names those.
+
 Eleven independent testers (models) reported these besides their finds. A lead was read in the code, unless it says "seen". None has a script.
 
 ## Fixes that no independent tester has tried
@@ -78,3 +80,43 @@ start of a replay without a fault (`campaign --seed 52`), and two undos that mis
 - Seen once: cancelling an import together with an intruder's `MOVE` left an email in Trash that a later import had confirmed.
 - Seen at full size, in 0.4.0 too: replicas restart (16 and 26 times), and a few checkpoints fail to be written.
 - Two `undo/paged_copy_*` scripts got `NO [INUSE]` on a loaded machine, and were not run again.
+
+## After the third round of fixes
+
+Eleven more testers (models) and a second reader tried the changes from 742b6c1e1 on. Many of their finds were regressions of those fixes.
+
+**Not tried by any tester:** the fixes of voter-1, -2, election-1, -2, restart-3, and the timeline finds. Only read, or only exercised by runs
+with other aims: the elections' new probe, census-1, census-2, `SCHED_IDLE`, the ballast file, slow clocks, lost upload chunks, kept account changes and the skip of oversized mailboxes.
+
+| Recorded run | Result |
+| --- | --- |
+| `campaign --seed 9106 --faults DROP_OUTBOUND_CONNECTIONS,SLOW_NODE,DAMAGED_REPLAY_SEGMENTS`; `overlap --seed 9103`; `record_history.py --seed 9102` with membership changes; `record_combined_load.py --seed 9107` with TLS and disk faults | Passed, at 742b6c1e1 |
+| `campaign --seed 9101 --storage-nodes 5 --partial-commits`, twice | 101 and 6 violations of P6, and no other ([census-2](../bugs/census-2-completion-has-its-own-deadline.md)). Not repeated after that fix. |
+| `record_history.py --seed 9105 --retention-seconds 25` | Three reports of RUL-11. `check_history.py` lacks the exception for follow-up notices older than the window. |
+| `record_combined_load.py --seed 9104`, with a forced recovery | Twelve reports: adopt-1, since fixed, and no late forwards after a lossy gap, which the checker does not model. |
+| `overlap --seed 9301 --rounds 3`, at e8c277da6 | Two rounds passed; a timeout ended the third before its check. |
+| 208 of the 819 cases in `tests/bug-tests`, at 7abeb0a6d and 9edbe8cdc | No regression. `drained_leader_hands_over_to_backlog` was interrupted. None of `delivery/` or `limits/` ran. |
+
+Checks that are due:
+
+- `LargeUndoIT` with the default request timeout, and the full size: `SCHED_IDLE` now needs the node alone in its CPU cgroup, which the scripts of the last run do not arrange.
+- The default scenario of `lossy_resume_reuses_identifiers` ends at the refused resume, so its checks of identifiers do not run.
+- `tests/bug-tests/run` leaves a killed script's nodes running.
+- The CPU time of a delivery against 0.3.0 is unmeasured. An attempt used `bench serve mix`, which 0.3.0 lacks.
+- The open bugs marked † in the README have no script.
+
+Leads:
+
+- Seen: confirmed imports can return to the wrong folder after renames.
+- Seen: shown phishing that was deleted, restored, deleted again and then discarded returns to INBOX, not Junk.
+- Seen: `mailbox restore` can omit an empty deleted folder, and its paging is quadratic (81 s for 140,000 messages on a loaded machine).
+- Seen: a restored undo of 0.4.0 commits without the documented new replay.
+- Seen: a new cluster's first `APPEND`s got `BYE` three times at a load near 200.
+- `cluster restart` of a 0.3.0 cluster with one storage node probably times out, after the level has risen.
+- An interrupted `backup restore --mailbox` cannot be repeated into its directory. A helpdesk's restore can reach a 0.4.0 node during the upgrade.
+- `backup status` may claim instants after a damaged batch that precedes the latest checkpoint.
+- A rescan drops a second milter's `X-Spam-*` fields. Redis maps are outside the rescore's digest.
+- Cancelling a hijacker deactivates a script that the user has since saved. ManageSieve answers `NO` to an internal failure whose outcome is unknown.
+- The refusal of the second of two forwards that 0.4.0 queued may return deleted mail after an undo.
+- A paused large stage keeps the exempt memory lease, which may stall another undo's large mailbox. A nested commit reserves its whole scope.
+- A forwarded deletion can hash 64 emails on the apply thread.
