@@ -217,6 +217,11 @@ public final class FilterScheduler implements AutoCloseable {
         return result;
     }
 
+    /** Returns whether a later attempt of {@code key} would get a stored result. */
+    public boolean hasResult(DeliveryKey key) {
+        return results.findResult(key) != null;
+    }
+
     /** From now on only {@link #reuseOrComputeResult} finds the result. */
     public void requireEqualInputs(DeliveryKey key) {
         results.requireEqualInputs(key);

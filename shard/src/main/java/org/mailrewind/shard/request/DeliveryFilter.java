@@ -114,6 +114,17 @@ final class DeliveryFilter {
         }
     }
 
+    /** Returns whether the mailbox's current filters may read the time in a Received field, which the input digest omits. */
+    static boolean mayReadReceivedField(ServingReplica replica, String address, StoredMailbox mailbox) {
+        ScriptTable scripts = new ScriptTable(mailbox);
+        try (FilterCache.Lease<SieveScript> script =
+                        replica.selectFilter(address).acquireScript();
+                UserProgram program =
+                        UserProgram.loadActive(scripts.readCurrentSet(), scripts, replica.getFeatureLevel(), _ -> {})) {
+            return new FilterInputs(script.get(), program).mayReadField("Received");
+        }
+    }
+
     /**
      * Makes the windows of the {@code duplicate} tests in {@code result} end at {@code timeMs}, the time of the attempt that logs it. The
      * state machine then refuses a result whose id has expired since the run, as a replay would.

@@ -15,9 +15,9 @@ import org.mailrewind.model.FeatureLevel;
 import org.mailrewind.model.MailboxId;
 import org.mailrewind.model.MemoryBudget;
 import org.mailrewind.model.OverloadedException;
+import org.mailrewind.model.proto.OutgoingKind;
 import org.mailrewind.model.proto.UserFilterRun;
 import org.mailrewind.raft.RaftException;
-import org.mailrewind.shard.filter.OutgoingActions;
 import org.mailrewind.shard.filter.StepAllowance;
 import org.mailrewind.shard.machine.EmailCommands;
 import org.mailrewind.shard.machine.IncomingEmail;
@@ -107,20 +107,33 @@ final class EmailIntake {
     /**
      * An SMTP client repeats a transaction for all recipients, so the result in {@code command} stays if it can. But a repeat of an email
      * without a message is filtered again, and the same bytes of an anonymous email may be a new email. Those must have the same
-     * trace fields, if a filter reads them, and must not be discarded or filed as of an earlier time.
+     * trace fields, if a filter reads them, and must not be discarded, rejected or filed as of an earlier time.
      */
     private void restrictResult(FilterScheduler.DeliveryKey key, MailboxCommand command) {
         boolean isAnonymous = command.getRequest().getDeliver().getAnonymous();
         if (!isAnonymous && command.getVerdict().getTargetsCount() > 0) {
             return;
         }
+        if (!resources.filterScheduler.hasResult(key)) {
+            return;
+        }
         UserFilterRun run = command.getUserFilter();
-        if (run.getTimeMs() != 0
-                && (isAnonymous || run.getActionsList().stream().noneMatch(OutgoingActions::replacesCopy))) {
+        boolean isForwarded = run.getActionsList().stream()
+                .anyMatch(action -> action.getKind() == OutgoingKind.OUTGOING_KIND_FORWARD);
+        if ((isAnonymous || !isForwarded) && (run.getTimeMs() != 0 || mayReadReceivedField(key, command))) {
             resources.filterScheduler.removeResult(key);
         } else {
             resources.filterScheduler.requireEqualInputs(key);
         }
+    }
+
+    private boolean mayReadReceivedField(FilterScheduler.DeliveryKey key, MailboxCommand command) {
+        return replica.read(view -> {
+            StoredMailbox mailbox = view.findMailbox(key.mailbox());
+            return mailbox == null
+                    || DeliveryFilter.mayReadReceivedField(
+                            replica, command.getRequest().getAddress(), mailbox);
+        });
     }
 
     /** A refusal would claim that no attempt of the request has applied, and the front-end's own bytes may be intact. */

@@ -74,7 +74,7 @@ final class FilterInputs {
                 .getBytes(ISO_8859_1);
     }
 
-    private boolean mayReadField(String name) {
+    boolean mayReadField(String name) {
         return siteScript.mayReadField(name) || (userProgram != null && userProgram.mayReadField(name));
     }
 

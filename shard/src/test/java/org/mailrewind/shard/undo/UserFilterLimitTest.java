@@ -187,6 +187,27 @@ class UserFilterLimitTest extends UserFilterFixture {
         assertThat(readLastRun().getTimeMs()).isEqualTo(firstRunTimeMs).isPositive();
     }
 
+    @Test
+    void repeatOfARejectedEmailIsFilteredAsOfItsOwnTime() {
+        putScript("main", "require [\"date\", \"reject\"];" + createSlowRules(35) + "reject \"closed\";");
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("a");
+        long firstRunTimeMs = readLastRun().getTimeMs();
+        deliverWithRetries("a");
+
+        assertThat(readLastRun().getTimeMs()).isGreaterThan(firstRunTimeMs);
+    }
+
+    @Test
+    void repeatOfADiscardedEmailIsFilteredWithItsOwnReceivedField() {
+        putScript("main", createSlowRules(35) + "if header :contains \"Received\" \"Monday\" { discard; }");
+        call(Requests.start().setActivateScript("main"));
+        deliverWithRetries("a", "Received: by server; Monday");
+        deliverWithRetries("a", "Received: by server; Friday");
+
+        assertThat(listMessages()).containsExactly("INBOX: a");
+    }
+
     private void deliverSignedEmail(String signature) {
         MailboxRequest.Builder request = Requests.deliver(signature);
         request.getDeliverBuilder().setContent(createContent("signed", "DKIM-Signature: " + signature));
