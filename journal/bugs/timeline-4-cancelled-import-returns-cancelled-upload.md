@@ -5,6 +5,12 @@
 **How it shows.** An intruder uploads a copy of an imported email, the owner lists it, and an undo removes it. A second import has the email too,
 and the first import is cancelled. The email is then in both INBOX and Junk.
 
-**Cause.** Probably the original is still revoked when the listing replays, so rule 5 reinstates the upload in Junk. The confirmation then adds the original.
+**Cause.** The original is still revoked when the listing replays, so rule 5 reinstates the upload in Junk. The confirmation then adds the original.
 
-**Test.** `history/timeline_cancelled_import_returns_cancelled_upload`. Open.
+**Fix.** Replay remembers the messages that rule 5 supplies for a `Fetch` while an email is revoked. The confirmation removes those that have its email's bytes, are still in Junk without flags, and no longer exist live.
+
+**Limit,** by reading. If one undo cancels both the intruder and the first import, the upload still exists live at the confirmation, and stays in Junk.
+
+**Test.** `FamilyLinksTest.cancelledUploadOfAConfirmedEmailStaysRemoved`; `history/timeline_cancelled_import_returns_cancelled_upload`.
+
+**Cost.** None in format. One set of ids for each such family during replay.

@@ -40,6 +40,9 @@ public final class FamilyTimeline {
     /** The kept messages of revoked emails as they were live before a cancelled verb took them from their folder, or null without any. */
     private @Nullable Family displacedMessages;
 
+    /** The messages that rule 5 supplied for a Fetch while an email was revoked, or null without any. */
+    private @Nullable Set<MessageId> fetchedIds;
+
     /** Takes ownership of {@code family}. */
     FamilyTimeline(Family family) {
         this.family = family;
@@ -68,9 +71,37 @@ public final class FamilyTimeline {
     public void confirmImport(EmailId id, Family live, RuleContext context) {
         if (revokedIds != null && revokedIds.remove(id)) {
             restoreMessages(id, live, context);
+            removeFetchedDuplicates(id, live, context);
             if (displacedMessages != null) {
                 restoreMessages(id, displacedMessages, context);
                 Guards.startIfDifferent(family, new Family(), live, live);
+            }
+        }
+    }
+
+    /** Removes the unchanged messages that rule 5 supplied only because the bytes of {@code id} were revoked, unless {@code live} has them. */
+    private void removeFetchedDuplicates(EmailId id, Family live, RuleContext context) {
+        if (fetchedIds == null) {
+            return;
+        }
+        for (MessageId fetchedId : fetchedIds) {
+            Message message = family.findMessage(fetchedId);
+            if (message != null
+                    && !live.hasMessage(fetchedId)
+                    && message.folder().equals(FolderNames.JUNK)
+                    && Flags.isEmpty(message.flags())
+                    && context.getContentId(message.emailId()) == context.getContentId(id)) {
+                family.removeMessage(fetchedId);
+            }
+        }
+    }
+
+    /** Adds to {@link #fetchedIds} those of {@code missingIds} that the family now has. */
+    private void trackFetchedMessages(List<MessageId> missingIds) {
+        for (MessageId id : missingIds) {
+            if (family.hasMessage(id)) {
+                fetchedIds = fetchedIds != null ? fetchedIds : new HashSet<>(2);
+                fetchedIds.add(id);
             }
         }
     }
@@ -199,7 +230,14 @@ public final class FamilyTimeline {
             SavedImages.dropEqualImages(this, after);
         }
         if (!isCancelled) {
+            List<MessageId> missingIds = revokedIds != null && action.hasFetch()
+                    ? verb.operands().stream()
+                            .map(FamilyVerb.Operand::id)
+                            .filter(id -> !family.hasMessage(id))
+                            .toList()
+                    : List.of();
             applyVerb(verb, before, context);
+            trackFetchedMessages(missingIds);
         }
         if (previous != null) {
             List<Message> differing = Guards.startIfDifferent(family, previous, before, after);

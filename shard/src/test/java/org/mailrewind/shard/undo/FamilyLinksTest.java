@@ -294,6 +294,24 @@ class FamilyLinksTest extends UndoFixture {
         assertThat(listMessages()).containsExactly("Work: shared");
     }
 
+    @Test
+    void cancelledUploadOfAConfirmedEmailStaysRemoved() {
+        MailboxRequest.Builder shared = upload("INBOX", "shared").clearClientAddress();
+        shared.getAppendBuilder().getImportOptionsBuilder().setFingerprint(ByteString.copyFromUtf8("file"));
+        startImport(1);
+        call(shared.setOperationId(1));
+        call(upload("Archive", "shared").setClientAddress(CLIENT));
+        call(Requests.fetch(getFolderId("Archive"), UidSet.ALL, ShownLevel.SHOWN_LEVEL_BODY));
+        runUndo(Repair.newBuilder().addCancelledClients(CLIENT));
+        assertThat(listMessages()).containsExactly("INBOX: shared");
+        startImport(2);
+        call(shared.setOperationId(2));
+
+        runUndo(Repair.newBuilder().addCancelledOperations(1));
+
+        assertThat(listMessages()).containsExactly("INBOX: shared");
+    }
+
     /** Imports an email into Archive as operation 1, moves it to Trash as {@code CLIENT}, and returns the import's request. */
     private MailboxRequest.Builder importAndMoveToTrash() {
         MailboxRequest.Builder shared = upload("Archive", "shared").clearClientAddress();
