@@ -67,6 +67,7 @@ Each patch applies to the commit that it or its entry names.
 - [Memory budget and admission control](design/overload.md)
 - [Packages without cycles](design/packages.md)
 - [Password hashing and login throttling](design/passwords.md)
+- [`PicocliUpgrade` stays](design/picocli-upgrade.md)
 - [Bounding purges](design/purge-bounds.md)
 - [How much of SOFAJRaft to use](design/raft-adapter.md)
 - [The cost of a replication round](design/raft-round-cost.md)
@@ -115,6 +116,7 @@ Each patch applies to the commit that it or its entry names.
 - [Keeping clients fast during an undo](design/undo-throttle.md)
 - [Who does an undo's work](design/undo-work-distribution.md)
 - [Unmerged patches](design/unmerged-work.md)
+- [Clusters of 0.3.0 and earlier upgrade by a full stop](design/upgrade-by-full-stop.md)
 - [Checking the upgrade to 0.4.0](design/upgrade-check-0.4.0.md)
 - [Users' scripts in replay, and an outbox that sends once](design/user-filters-and-outbox.md)
 - [The language of users' scripts, and ManageSieve](design/user-script-language.md)
@@ -124,69 +126,6 @@ Each patch applies to the commit that it or its entry names.
 
 ## Bugs
 
-- [Known issues that have no script (B1, B4, W13, H9, S7)](bugs/B1-B4-W13-H9-S7-known-issues-without-a-script.md)
-- [The target scale is not demonstrated (B11)](bugs/B11-scale-is-not-demonstrated.md)
-- [B2: a large delivery took over 2 s during an undo](bugs/B2-large-write-during-undo.md)
-- [B3: a COPY of over 500 messages stayed partial after a failure](bugs/B3-partial-copy.md)
-- [B4: a user who outran a staged cutover had writes refused until it ended](bugs/B4-writes-refused-during-cutover.md)
-- [B5: deliveries exceeded the quota](bugs/B5-quota-exceeded.md)
-- [B6: a notice could omit records](bugs/B6-limits-of-notices.md)
-- [STORE of an expunged message returns no FETCH response (B7)](bugs/B7-store-of-an-expunged-message.md)
-- [B8, core-4 and H14: what the retention budget drops, and what escapes it](bugs/B8-core-4-H14-retention-budget.md)
-- [B8: one user's deletions shrank every mailbox's undo window to a minute](bugs/B8-one-mailbox-shrinks-every-window.md)
-- [Pages of the manual contradicted each other (B9)](bugs/B9-pages-that-contradict-each-other.md)
-- [C10, C11 and C13: gaps in the checks of replication](bugs/C10-C11-C13-gaps-in-the-checks-of-replication.md)
-- [The seeds of UndoPropertyTest did not reproduce (C3)](bugs/C3-property-test-seeds-do-not-reproduce.md)
-- [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
-- [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
-- [H10 in part, and adopted-hang: two intact replicas, or one survivor, cannot continue](bugs/H10-demoted-replica-and-sole-voter.md)
-- [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
-- [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
-- [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
-- [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
-- [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
-- [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
-- [H14: undos of one mailbox held the history of its whole shard](bugs/H14-small-undos-hold-the-shard.md)
-- [A dead node blocked an upgrade, and a revoked session ran on during one (H16, S7)](bugs/H16-S7-upgrade-leftovers.md)
-- [H17: a disk that only reads slowly keeps its leaderships](bugs/H17-slow-reads.md)
-- [H18: a search in an email that is all header ended a front-end](bugs/H18-search-in-a-huge-header.md)
-- [H3: on an overloaded machine an undo phase exceeds 2 minutes (open)](bugs/H3-undo-on-overloaded-machine.md)
-- [H4: one large mailbox aborted `undo run` for all](bugs/H4-large-mailbox-aborts-undo.md)
-- [H6, H15, W16, S3, S9: limits that remain](bugs/H6-H15-W16-S3-S9-open-limits.md)
-- [Admin requests continued after their client had left (H6)](bugs/H6-abandoned-admin-requests.md)
-- [The spool: one user could fill it, stall others with it, or end the front-end (H8, H15, protocols-2)](bugs/H8-H15-protocols-2-spool.md)
-- [L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover](bugs/L1-trash-folder-of-a-mail-program.md)
-- [L10: after an upgrade, undos still applied the earlier release's rules](bugs/L10-commit-under-earlier-rules.md)
-- [L11: the library counts a configuration entry's write in a later term](bugs/L11-outdated-configuration-callback.md)
-- [L12: unread mail in a translated Gmail export was imported as read](bugs/L12-translated-gmail-labels.md)
-- [L3, L4, H10 and H2: a replica cannot tell a restored disk from a current one](bugs/L3-L4-H10-H2-restored-or-current-disk.md)
-- [L3, L4, replication-1, snapshot-1: the backup or a front-end shows a restore that no replica can](bugs/L3-L4-replication-1-backup-shows-a-restore.md)
-- [L3: two emptied disks lose mail without a warning](bugs/L3-two-emptied-disks.md)
-- [A replica and its copy outvoted the correct one (L5)](bugs/L5-copy-outvotes-correct-replica.md)
-- [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
-- [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
-- [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
-- [Writes to retired UIDs got OK without effect (L9, expired-uid)](bugs/L9-expired-uid-writes-without-effect.md)
-- [A queued move skipped a retired UID inside its range (L9)](bugs/L9-retired-uid-inside-a-range.md)
-- [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
-- [S2: one client tries another password on each of many logins](bugs/S2-guesses-on-many-logins.md)
-- [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
-- [S6: a sender could give mail the header field of an undo notice](bugs/S6-sender-imitates-notice.md)
-- [Limits of erasure and of damage detection that stay open (S8, W11, W18)](bugs/S8-W11-W18-open-limits-of-storage.md)
-- [S8: deleted mail can stay beyond the erasure bound (open)](bugs/S8-erasure-has-exceptions.md)
-- [S9: imported weak password hashes stayed weak](bugs/S9-weak-components.md)
-- [Three observations from development (W11, W12, W13)](bugs/W11-W12-W13-unexplained-observations.md)
-- [A new coordinator leader did not widen points in time](bugs/W14-new-leader-ignores-clock-skew.md)
-- [W16: header padding hid a field from the filter](bugs/W16-header-padding.md)
-- [W17: a rescan lacked input that nothing recorded, and trains Bayes](bugs/W17-unrecorded-rescan-input.md)
-- [W18: status calls a replica healthy until its damage is read](bugs/W18-unread-damage.md)
-- [W19: INTERNALDATE lost its zone, and ENVELOPE omitted addresses](bugs/W19-served-values.md)
-- [A mistyped `--cancel-client` committed an empty undo](bugs/W2-unmatched-client.md)
-- [`undo commit` could commit a repair that its operator had not seen (W20)](bugs/W20-commit-without-revision.md)
-- [Wrong clocks stamped mail (W4, W10)](bugs/W4-W10-wrong-clocks.md)
-- [Times from a wrong clock refused valid repairs](bugs/W5-wrong-times-refuse-repairs.md)
-- [W8: a deleted copy returned beside its source, a second message went to Junk, and opened mail returned unread](bugs/W8-copies-of-misfiled-mail.md)
-- [A recovery reused the identifiers of lost mail, and erased that mail (W9, L6)](bugs/W9-L6-recovery-reuses-identifiers.md)
 - [The shipped Prometheus job could not scrape a front-end (admin-1)](bugs/admin-1-prometheus-cannot-scrape-frontends.md)
 - [Imports and exports that exited with 0 after losing or changing mail (admin-2, -3, -4, -6, -9, -10, -12)](bugs/admin-2-3-4-6-9-10-12-import-and-export.md)
 - [Console drafts and a repeated import (admin-5, admin-8, admin-11)](bugs/admin-5-8-11-drafts-and-import-retries.md)
@@ -202,8 +141,19 @@ Each patch applies to the commit that it or its entry names.
 - [assumptions-5, -6, -7, lead 4: real S3 servers, and transient errors in a restore](bugs/assumptions-5-6-7-s3-servers.md)
 - [assumptions-8: `include :once` ran the active script again](bugs/assumptions-8-include-once.md)
 - [Cancelling an import removed what a later import had counted as existing (audit-2, audit-3, audit-6, rest of tools-1)](bugs/audit-2-3-6-later-import-relies-on-removed-mail.md)
-- [audit-5: an open undo refuses a slow email whose retries differ (open)](bugs/audit-5-resigned-retries.md)
-- [audit-7: after two repairs, a write reaches the other copy of a refused forward (open)](bugs/audit-7-copies-of-refused-forward.md)
+- [audit-5, meter-4: a slow email whose retries differ was never accepted](bugs/audit-5-resigned-retries.md)
+- [audit-7, session-3: a refused forward's messages differed between timelines](bugs/audit-7-copies-of-refused-forward.md)
+- [Known issues that have no script (B1, B4, W13, H9, S7)](bugs/B1-B4-W13-H9-S7-known-issues-without-a-script.md)
+- [The target scale is not demonstrated (B11)](bugs/B11-scale-is-not-demonstrated.md)
+- [B2: a large delivery took over 2 s during an undo](bugs/B2-large-write-during-undo.md)
+- [B3: a COPY of over 500 messages stayed partial after a failure](bugs/B3-partial-copy.md)
+- [B4: a user who outran a staged cutover had writes refused until it ended](bugs/B4-writes-refused-during-cutover.md)
+- [B5: deliveries exceeded the quota](bugs/B5-quota-exceeded.md)
+- [B6: a notice could omit records](bugs/B6-limits-of-notices.md)
+- [STORE of an expunged message returns no FETCH response (B7)](bugs/B7-store-of-an-expunged-message.md)
+- [B8, core-4 and H14: what the retention budget drops, and what escapes it](bugs/B8-core-4-H14-retention-budget.md)
+- [B8: one user's deletions shrank every mailbox's undo window to a minute](bugs/B8-one-mailbox-shrinks-every-window.md)
+- [Pages of the manual contradicted each other (B9)](bugs/B9-pages-that-contradict-each-other.md)
 - [A restore picked the wrong files of deleted mail (backup-1, backup-2)](bugs/backup-1-2-restore-picks-wrong-files.md)
 - [An import that was repeated after the upgrade duplicated moved mail (backup-3)](bugs/backup-3-import-rerun-after-upgrade.md)
 - [A restore reused UIDs if the backup had a folder under two names (backup-4)](bugs/backup-4-restore-reuses-uids.md)
@@ -216,13 +166,20 @@ Each patch applies to the commit that it or its entry names.
 - [bounds-2, -3, -5: regressions from the fixes of W16, serve-1 and W17](bugs/bounds-2-3-5-regressions-of-fallbacks.md)
 - [bounds-4: an undo that could not advance refused large mail without a time limit](bugs/bounds-4-stalled-undo-defers-large-mail.md)
 - [bounds-6: a purge was listed as cancelled although the undo skipped its mailbox](bugs/bounds-6-purge-listed-as-cancelled.md)
+- [C10, C11 and C13: gaps in the checks of replication](bugs/C10-C11-C13-gaps-in-the-checks-of-replication.md)
+- [The seeds of UndoPropertyTest did not reproduce (C3)](bugs/C3-property-test-seeds-do-not-reproduce.md)
+- [C7: what the undo's property test did not generate or check](bugs/C7-gaps-of-the-property-test.md)
 - [The fault checker required a return beside a remaining copy (campaign-1)](bugs/campaign-1-checker-requires-return-beside-copy.md)
 - [A cancelled `COPY` lost an email whose source another client had deleted](bugs/cancelled-copy-loses-email.md)
 - [Cancelling an upload lost the discarded email that it duplicated](bugs/cancelled-upload-of-discarded-mail.md)
+- [A shard's catch-up and the undos](bugs/catch-up-and-open-undos.md)
+- [census-1: a staged cutover is seven times slower after a change of leader](bugs/census-1-remote-stage-is-slow.md)
+- [census-2: a delivery during an undo took two deadlines](bugs/census-2-completion-has-its-own-deadline.md)
 - [`CertificateExpiring` looked only at the leaf certificate](bugs/certificate-expiry-ignores-chain.md)
 - [The fault checker ignored an expunge of a current UID](bugs/checker-expunge-after-two-cutovers.md)
 - [A bug script failed in CI: its first delivery was not repeated](bugs/ci-first-delivery.md)
-- [client-1: cancelling a RENAME or DELETE changes the folder's UIDVALIDITY (open)](bugs/client-1-cancelled-rename-changes-uidvalidity.md)
+- [Functional tests failed in CI when a request took over 2 s](bugs/ci-request-timeout.md)
+- [Cancelling a RENAME or DELETE changed the folder's UIDVALIDITY (client-1)](bugs/client-1-cancelled-rename-changes-uidvalidity.md)
 - [A session showed a folder that an undo had created again as empty (client-2)](bugs/client-2-replaced-folder-stays-empty.md)
 - [client-3, relay-2 and client-4: the socketmap's answer differed from that of RCPT](bugs/client-3-4-socketmap-differs-from-rcpt.md)
 - [client-5: an invalid header name refused a user's whole script](bugs/client-5-invalid-header-name.md)
@@ -261,6 +218,8 @@ Each patch applies to the commit that it or its entry names.
 - [A recovered shard depended on one copy (discard-2)](bugs/discard-2-single-copy-after-recovery.md)
 - [A user filter was not installed in a dormant mailbox](bugs/dormant-user-filter.md)
 - [edition-1: rule 10 stopped at the family](bugs/edition-1-reliance-across-families.md)
+- [election-1: a recovered shard waits without end for a paused nested commit](bugs/election-1-catch-up-awaits-paused-nested-commit.md)
+- [election-2: a commit's status does not name the nested commit that it waits for](bugs/election-2-status-omits-awaited-nested-commit.md)
 - [An encoded MD5-crypt hash was refused](bugs/encoded-md5-crypt-is-refused.md)
 - [Adopted filters were not ordered against the open repair (epoch-1, epoch-2)](bugs/epoch-1-adopted-filter-and-repair-order.md)
 - [A rewind to a lost filter omitted the writes before its repeat (epoch-3)](bugs/epoch-3-rewind-to-lost-filter.md)
@@ -285,16 +244,39 @@ Each patch applies to the commit that it or its entry names.
 - [A damaged MANIFEST rolled a checkpoint back (fence-1)](bugs/fence-1-damaged-manifest-rolls-back.md)
 - [fence-2: a regex that hangs release 0.2.0 could be activated during the upgrade](bugs/fence-2-regex-before-the-rise.md)
 - [fence-3: `force-recover` passes over a database whose Raft directory is lost](bugs/fence-3-state-without-term.md)
+- [Five leads about filters](bugs/filter-leads-duplicates-regex-and-large-emails.md)
 - [A follow-up notice said "moved from Bin to Bin"](bugs/follow-up-moved-to-the-same-folder.md)
 - [followup-1 to -6: gaps in the fixes of imports and slow filters](bugs/followup-1-to-6-gaps-of-later-fixes.md)
 - [full-1, full-5: leaders moved all the time, and the status gave an old reason](bugs/full-1-full-5-leadership-churn.md)
 - [full-2: after a crash of all nodes, some shards were stopped for a minute](bugs/full-2-restart-of-all-nodes.md)
 - [`alias list` and `undo report --unchanged` took minutes with 2 million mailboxes (full-3)](bugs/full-3-listings-that-walk-all-mailboxes.md)
+- [Two differences that did not recur (full-6, trash-diff)](bugs/full-6-trash-diff-not-reproduced.md)
 - [Holes in the fix of recoveries (gaps-1, gaps-3 to gaps-7)](bugs/gaps-1-3-4-5-6-7-side-effects-of-history-gaps.md)
 - [gaps-2: `force-recover` calls a recovery from restored disks lossless](bugs/gaps-2-restored-disks-count-as-intact.md)
 - [A later undo takes a message's protection (group-1 to group-3, and the rest of model-2)](bugs/group-1-2-3-protection-across-undos.md)
 - [An undo that cancels an APPEND left a running COPY partial (group-4)](bugs/group-4-cancelled-append-interrupts-copy.md)
 - [A family of over 16,384 messages loses its guard (guard-1)](bugs/guard-of-large-family.md)
+- [L2 and H1: unread mail counts as opened, so an undo leaves it deleted](bugs/H1-L2-unread-mail-counts-as-opened.md)
+- [H10: a demoted replica replaces a failed voter only on an operator's command (open)](bugs/H10-automatic-replacement.md)
+- [H10 in part, and adopted-hang: two intact replicas, or one survivor, cannot continue](bugs/H10-demoted-replica-and-sole-voter.md)
+- [H10 and H11 in part: two restarts beside a dead node, a long stop, and two learners](bugs/H10-two-restarts-and-long-stop.md)
+- [H11: a damaged MANIFEST fails a forced recovery](bugs/H11-damaged-manifest-fails-recovery.md)
+- [H11: an uncommitted entry stops a restart after a demotion, or with a damaged checkpoint](bugs/H11-demotion-or-damaged-checkpoint.md)
+- [H11: one failed log sync needs a restart](bugs/H11-failed-log-sync.md)
+- [H11: the uncommitted entries of a damaged log fence an intact majority](bugs/H11-uncommitted-entry-fences-majority.md)
+- [A failed install left a directory of hard links (H12)](bugs/H12-failed-install-leaks-directory.md)
+- [H13: release 0.2.0 does not have the native leak](bugs/H13-native-leak.md)
+- [H14: undos of one mailbox held the history of its whole shard](bugs/H14-small-undos-hold-the-shard.md)
+- [A dead node blocked an upgrade, and a revoked session ran on during one (H16, S7)](bugs/H16-S7-upgrade-leftovers.md)
+- [H17: a disk that only reads slowly keeps its leaderships](bugs/H17-slow-reads.md)
+- [H18: a search in an email that is all header ended a front-end](bugs/H18-search-in-a-huge-header.md)
+- [H3: on an overloaded machine an undo phase exceeds 2 minutes (open)](bugs/H3-undo-on-overloaded-machine.md)
+- [H4: one large mailbox aborted `undo run` for all](bugs/H4-large-mailbox-aborts-undo.md)
+- [Admin requests continued after their client had left (H6)](bugs/H6-abandoned-admin-requests.md)
+- [H6, H15, W16, S3, S9: limits that remain](bugs/H6-H15-W16-S3-S9-open-limits.md)
+- [The spool: one user could fill it, stall others with it, or end the front-end (H8, H15, protocols-2)](bugs/H8-H15-protocols-2-spool.md)
+- [A restore omits mail, or picks the wrong folder (helpdesk-1 to -5)](bugs/helpdesk-1-to-5-restore-after-repairs-and-in-pages.md)
+- [A folder keeps the UIDVALIDITY of a cancelled client's replacement (helpdesk-6)](bugs/helpdesk-6-reused-name-keeps-new-uid-validity.md)
 - [history-1: followers cut over skipped mailboxes](bugs/history-1-follower-ignores-skip.md)
 - [Forwarding ended early after a paused commit (history-2)](bugs/history-2-forwarding-ends-early.md)
 - [FETCH BODY[] ended with BYE while a cutover refused writes (history-3)](bugs/history-3-body-fetch-during-cutover.md)
@@ -305,6 +287,7 @@ Each patch applies to the commit that it or its entry names.
 - [An import omitted filter scripts and ACLs silently (host-5)](bugs/host-5-import-omits-scripts.md)
 - [Commands succeeded with an unexpected effect (host-6, host-9, web-1)](bugs/host-6-9-unexpected-success.md)
 - [host-7: SEARCH missed equivalent Unicode](bugs/host-7-search-misses-equivalent-unicode.md)
+- [idle-pause: other programs could pause a node during an undo](bugs/idle-pause.md)
 - [A refused SELECT or SEARCH kept the state that it must reset (imap-1, imap-2)](bugs/imap-1-imap-2-refused-command-keeps-state.md)
 - [BODYSTRUCTURE of message/global broke the IMAP4rev2 grammar (imap-10)](bugs/imap-10-message-global.md)
 - [imap-11, imap-13, limits-13: one log entry could write without bound](bugs/imap-11-imap-13-limits-13-unbounded-log-entries.md)
@@ -322,7 +305,22 @@ Each patch applies to the commit that it or its entry names.
 - [An exported email with a date in the year 10000 could not be imported](bugs/import-year-10000.md)
 - [Four results of the rules that had become limits (keeps-less, first-home, lost-intent, undo-order)](bugs/keeps-less-first-home-lost-intent-undo-order.md)
 - [Discarded and moved replicas erased the last copy of mail (kept-1 to kept-5, discard-1)](bugs/kept-1-to-5-discarded-replicas.md)
+- [L1: misfiled mail in a trash folder was lost when that folder was emptied after the cutover](bugs/L1-trash-folder-of-a-mail-program.md)
+- [L10: after an upgrade, undos still applied the earlier release's rules](bugs/L10-commit-under-earlier-rules.md)
+- [L11: the library counts a configuration entry's write in a later term](bugs/L11-outdated-configuration-callback.md)
+- [L12: unread mail in a translated Gmail export was imported as read](bugs/L12-translated-gmail-labels.md)
+- [L3, L4, H10 and H2: a replica cannot tell a restored disk from a current one](bugs/L3-L4-H10-H2-restored-or-current-disk.md)
+- [L3, L4, replication-1, snapshot-1: the backup or a front-end shows a restore that no replica can](bugs/L3-L4-replication-1-backup-shows-a-restore.md)
+- [L3: two emptied disks lose mail without a warning](bugs/L3-two-emptied-disks.md)
+- [A replica and its copy outvoted the correct one (L5)](bugs/L5-copy-outvotes-correct-replica.md)
+- [L5: an error that all replicas share was served](bugs/L5-error-in-all-replicas.md)
+- [L7, L8, W7: transactions that two senders mean differently (partly fixed)](bugs/L7-L8-W7-ambiguous-transactions.md)
+- [Writes to retired UIDs got OK without effect (L9, expired-uid)](bugs/L9-expired-uid-writes-without-effect.md)
+- [A queued move skipped a retired UID inside its range (L9)](bugs/L9-retired-uid-inside-a-range.md)
+- [Writes by UID range missed retired UIDs silently (L9, W6, imap-9, races-13)](bugs/L9-W6-imap-9-races-13-stale-ranges.md)
+- [Ranges that skipped a retired UID, or named one that the client knew to be gone (L9, witness-5)](bugs/L9-witness-5-open-ranges-and-earlier-listings.md)
 - [leader-1: a follower with a full disk kept moves between other nodes from ending](bugs/leader-1-full-follower-blocks-moves.md)
+- [Leads about the undo rules and IMAP, and three weak checks](bugs/leads-of-the-undo-rules.md)
 - [`mailbox restore` ignored the repairs in force (ledger-4, rewind-3, -4, -7, restore-one, web-16, web-23, tools-7, stress-11, lead 10)](bugs/ledger-4-restore-ignores-repairs.md)
 - [limits-1, limits-9, limits-3, limits-4, H7: parsers used more memory than was reserved](bugs/limits-1-limits-9-limits-3-limits-4-H7-parser-memory.md)
 - [limits-10, H5, limits-11: large cutovers ended nodes or could not commit](bugs/limits-10-H5-limits-11-large-cutovers.md)
@@ -337,6 +335,7 @@ Each patch applies to the commit that it or its entry names.
 - [Revoked sessions stayed open and locked the owner out (limits-8)](bugs/limits-8-revoked-sessions.md)
 - [locale-1: errors were classified by translated text](bugs/locale-1-translated-error-text.md)
 - [login-1, login-2: faults in the fixes of S9 and W17](bugs/login-1-2-password-batch-and-recipient-spelling.md)
+- [A lost chunk of an unpublished upload, and a moved body in the backup](bugs/lost-values-of-uploads-and-compactions.md)
 - [mail-2: sessions from before a rehash did not count towards the session limit](bugs/mail-2-rehash-resets-session-limit.md)
 - [A restore or an unfinished import gave known UIDs to other mail (manual-1)](bugs/manual-1-restore-reuses-uids.md)
 - [The backup of a reused address mixed two users' mail (manual-2)](bugs/manual-2-backup-of-reused-address.md)
@@ -345,13 +344,14 @@ Each patch applies to the commit that it or its entry names.
 - [`cluster add-node --zone` was acknowledged without effect (manual-5)](bugs/manual-5-added-zone-is-reverted.md)
 - [A node that was added by another address got no replica (manual-6)](bugs/manual-6-added-address-is-not-advertised.md)
 - [Two replicas that stop just after their group's creation count as emptied (marker-1)](bugs/marker-1-stop-precedes-tick.md)
+- [Two loops without an end in the cluster's membership](bugs/membership-loops.md)
 - [meter-1 to meter-5: gaps in the first fixes of slow filters](bugs/meter-1-5-gaps-in-the-filter-limits.md)
 - [Two UIDs of one message in different requests (model-1, proof-1)](bugs/model-1-ranges-beyond-one-request.md)
 - [A retired UID shadowed the same message's live UID (model-1)](bugs/model-1-retired-uid-shadows-live-uid.md)
 - [A group's unprotected message, and two faults of retired UIDs (model-1 to model-4)](bugs/model-1-to-4-groups-and-retired-uids.md)
 - [A purge's dry run counted mail that returns instead (model-5)](bugs/model-5-dry-run-counts-returning-mail.md)
 - [A return to INBOX outlasts the revert of its repair (model-6, open)](bugs/model-6-return-outlasts-revert.md)
-- [model-copy: a move by COPY leaves an extra copy in the model (open)](bugs/model-copy.md)
+- [A move by COPY ended differently from a MOVE (model-copy)](bugs/model-copy.md)
 - [A start erased a database that did not open (open-1)](bugs/open-1-corrupt-database-is-erased.md)
 - [An export omitted mail that moved during the run (operator-1)](bugs/operator-1-export-omits-moved-mail.md)
 - [Alerts stayed silent in the outages that they name](bugs/operator-10-11-silent-alerts.md)
@@ -394,6 +394,7 @@ Each patch applies to the commit that it or its entry names.
 - [A shard's last replica cannot be recovered once the topology omits it (placement-3)](bugs/placement-3-unplaced-last-replica.md)
 - [Nodes whose addition was lost kept serving the lost history (placement-4)](bugs/placement-4-added-nodes-serve-lost-history.md)
 - [postfix-1, host-8: the manual's Postfix settings were never run as a whole](bugs/postfix-1-host-8-postfix-recipe.md)
+- [preview: a commit could differ from its preview without saying so](bugs/preview-commit-differs-silently.md)
 - [Two UIDs of one message in different pages (proof-1, proof-2)](bugs/proof-1-2-one-message-in-two-pages.md)
 - [A discarded replica omits purged mail that is older than the retention window (proof-3)](bugs/proof-3-old-purged-mail-is-not-kept.md)
 - [proof-4: conflicting replicas pass for an intact majority](bugs/proof-4-conflicting-majority-is-not-lossy.md)
@@ -415,7 +416,7 @@ Each patch applies to the commit that it or its entry names.
 - [Each page of a command found its folder by name again (races-1, races-5)](bugs/races-1-races-5-pages-follow-a-name.md)
 - [A long follow-up notice was lost with a mailbox deletion that was cancelled (races-11)](bugs/races-11-follow-up-lost-with-mailbox.md)
 - [One SEARCH answered from both sides of a cutover (races-6)](bugs/races-6-search-mixes-timelines.md)
-- [Results that stay, because their fixes lose mail (read-returns, import-repeat, duplicate-1), and full-6](bugs/read-returns-import-repeat-fixes-that-lose-mail.md)
+- [Results that stay, because their fixes lose mail (read-returns, import-repeat, duplicate-1)](bugs/read-returns-import-repeat-fixes-that-lose-mail.md)
 - [A fast clock at a recovery emptied later undos (rebuild-1)](bugs/rebuild-1-fast-clock-at-recovery.md)
 - [Two emptied nodes of 0.2.0 elected a stale replica (rebuild-2)](bugs/rebuild-2-emptied-old-nodes.md)
 - [A coordinator leader of 0.2.0 ended the skipping of lost numbers (rebuild-3)](bugs/rebuild-3-old-coordinator-leader.md)
@@ -454,7 +455,11 @@ Each patch applies to the commit that it or its entry names.
 - [reports-6, -7, -8: ordinary backup settings were refused, or ended with a stack trace](bugs/reports-6-7-8-backup-settings.md)
 - [A rescan logged text of an email's header](bugs/rescan-logs-header-text.md)
 - [A rescore gave other scores than a scan](bugs/rescore-differs-from-scan.md)
+- [Faults in the fixes of upgrade-7 and witness-8 (restart-1, restart-2), and two leads](bugs/restart-1-2-faults-of-two-fixes.md)
 - [restart-1: a disk that filled while another voter was demoted stopped the shard](bugs/restart-1-full-voter-blocks-promotion.md)
+- [restart-1: `mailbox restore` refuses a helpdesk token](bugs/restart-1-helpdesk-restore.md)
+- [restart-2: `backup status` keeps a gap after a damaged log batch is repaired](bugs/restart-2-repaired-log-batch.md)
+- [restart-3: an incident's command omits a weaker fault next to a stronger one](bugs/restart-3-weaker-adjacent-fault.md)
 - [Restoring expunged mail by a time range removed sent mail](bugs/restore-by-cancelled-range.md)
 - [A restore competed with a mail program's junk filter](bugs/restore-competes-with-client-filter.md)
 - [A restore never ended in a mailbox of over 200,000 messages](bugs/restore-never-ends-in-large-mailbox.md)
@@ -465,10 +470,30 @@ Each patch applies to the commit that it or its entry names.
 - [An undo removed mail that the user had read, because another edition existed (rewind-8)](bugs/rewind-8-shown-bytes-are-removed.md)
 - [Four faults in the first fixes of restores, imports and discards (rules-1 to rules-4)](bugs/rules-1-to-4-timeline-of-restores-and-earlier-undos.md)
 - [rules-1 to rules-5: gaps and regressions in the first fixes of rules version 3](bugs/rules-1-to-5-gaps-of-version-3.md)
+- [A restore returned what an undo would remove, reordered mail, or ran out of memory (rules-2, rules-6, runbook2-10)](bugs/rules-2-6-restore-after-undo-and-large-restores.md)
+- [A live write and its replay saw different families (rules-5, family-slice)](bugs/rules-5-family-slice-live-and-replayed-families.md)
 - [Returning nodes brought a higher topology epoch (runbook-1)](bugs/runbook-1-returning-topology.md)
 - [Discarded replicas erased mail that the survivor lacked (runbook-2, runbook-3)](bugs/runbook-2-3-kept-mail-is-guessed.md)
 - [A commit applied a colleague's next undo from the console (runbook-4)](bugs/runbook-4-commit-takes-console-undo.md)
 - [Three imports that misfiled or omitted mail (runbook-5, runbook-6, runbook-7)](bugs/runbook-5-6-7-imports.md)
+- [runbook2-1: An ended incident's command leaves the last misfiled mail discarded](bugs/runbook2-1-incident-range-ends-early.md)
+- [An incident's command left mail discarded (runbook2-1, -3, -4, -7, -8), and three smaller faults (-2, -5, -9)](bugs/runbook2-1-to-5-incident-commands.md)
+- [runbook2-10: Two restores at once return an email twice](bugs/runbook2-10-concurrent-restores.md)
+- [runbook2-2: A local cluster does not serve after its first storage nodes are replaced](bugs/runbook2-2-local-cluster-loses-seeds.md)
+- [runbook2-3: A second fault within an hour removes the first incident](bugs/runbook2-3-second-fault-hides-incident.md)
+- [runbook2-4: An incident blames a later edit of the faulty filter](bugs/runbook2-4-incident-blames-later-edit.md)
+- [runbook2-5: An incident of a symbol's weight has the wrong end after a third value](bugs/runbook2-5-weight-incident-end.md)
+- [runbook2-6: `undo report --unchanged` silently ends early if another undo runs meanwhile](bugs/runbook2-6-unchanged-listing-switches-undo.md)
+- [runbook2-7: The incident of a faulty repair rewinds only to its commit](bugs/runbook2-7-incident-of-a-faulty-repair.md)
+- [runbook2-8: An incident takes the filter that ended it for its cause](bugs/runbook2-8-incident-blames-its-correction.md)
+- [runbook2-9: The console keeps the rescan of the incident that was prepared before](bugs/runbook2-9-console-mixes-two-incidents.md)
+- [S2: guesses from many addresses were not throttled](bugs/S2-distributed-guessing.md)
+- [S2: one client tries another password on each of many logins](bugs/S2-guesses-on-many-logins.md)
+- [Limits of read-only tokens and of the coordinator's records (S4, S5)](bugs/S4-S5-token-and-record-limits.md)
+- [S6: a sender could give mail the header field of an undo notice](bugs/S6-sender-imitates-notice.md)
+- [S8: deleted mail can stay beyond the erasure bound (a limit)](bugs/S8-erasure-has-exceptions.md)
+- [Limits of erasure and of damage detection that stay open (S8, W11, W18)](bugs/S8-W11-W18-open-limits-of-storage.md)
+- [S9: imported weak password hashes stayed weak](bugs/S9-weak-components.md)
 - [A retry to a full mailbox's second name gets 452 (salt-1)](bugs/salt-1-retry-to-second-name.md)
 - [A node of 0.2.0 led a recovered shard and reused UIDs (salvage-1)](bugs/salvage-1-old-peer-leads-recovered-shard.md)
 - [A salvage dropped bodies that the checkpoint or the log held (salvage-2)](bugs/salvage-2-salvage-drops-intact-bodies.md)
@@ -483,12 +508,23 @@ Each patch applies to the commit that it or its entry names.
 - [The check of an undo's scope was slow, and needed every named shard](bugs/scope-check-of-an-undo.md)
 - [A search's MODSEQs were outside the memory budget](bugs/search-modseqs-outside-budget.md)
 - [Evicted replay segments were not rebuilt (segment-eviction)](bugs/segment-eviction.md)
+- [sender-1: a rescore misses a changed value in a downloaded map](bugs/sender-1-rescore-ignores-map-values.md)
+- [sender-2: a rescore keeps a field that a rule derived from the faulty score](bugs/sender-2-rescore-keeps-field-of-score.md)
+- [sender-3: a new email gets the `currentdate` verdict of an earlier one](bugs/sender-3-new-email-gets-earlier-time.md)
+- [sender-4: two slow scripts without a copy never accept an email during an undo](bugs/sender-4-two-slow-forwarders.md)
 - [serve-1: over SMTP, a partly refused email got no reply on its retries](bugs/serve-1-partial-refusal-never-finishes.md)
 - [serve-2: a rehash ended a session that had logged in during an upgrade](bugs/serve-2-rehash-ends-session.md)
+- [session-1, W17: only the sample could show that a rescore differed from a scan](bugs/session-1-rescore-ignores-rule-file.md)
+- [session-2: a queued UID range is dropped on a connection that was never told of its last UID (open)](bugs/session-2-range-of-unannounced-uids.md)
+- [session-3: `undo verify` fails after the forward of a sender's repeat is refused](bugs/session-3-refused-forward-of-repeat.md)
+- [session-4: Postfix refuses all mail for an address with the Armenian letter U+0587](bugs/session-4-postfix-refuses-armenian-address.md)
+- [session-5: a rescan's late forward is sent as spam](bugs/session-5-late-forward-keeps-spam-field.md)
+- [An IMAP4rev2 client could not delete a repaired folder that it had opened (session-6)](bugs/session-6-opened-folder-refuses-deletion.md)
 - [shared-damage and record-2: one damaged email stops its shard](bugs/shared-damage-placeholder.md)
 - [Repeated `DAMAGED_BODIES` faults destroy every copy of a body, and its shard stops](bugs/shared-damage.md)
 - [`sieve get` escaped line breaks (sieve-1)](bugs/sieve-get-escaped-line-breaks.md)
 - [single-copy: a lossy recovery kept mail, but no other lost write](bugs/single-copy-kept-changes.md)
+- [small-undo: the undo of one mailbox waited for a cluster-wide commit](bugs/small-undo-waits-for-wide-commit.md)
 - [snapshot-1, L3, L4 and replication-1: further evidence of a restore](bugs/snapshot-1-L3-L4-further-evidence-of-a-restore.md)
 - [snapshot-1: a process that resumes from a memory snapshot](bugs/snapshot-1-resumed-process.md)
 - [space-1, space-2 and space-3: the retention budget and an operator's purges and deletions](bugs/space-1-2-3-retention-budget-and-operations.md)
@@ -512,8 +548,13 @@ Each patch applies to the commit that it or its entry names.
 - [stress-3, stress-4, stress-7, slow-filter: slow scripts delayed everyone, and their own mail for ever](bugs/stress-3-4-7-slow-scripts.md)
 - [stress-6, record-5: a low disk stopped the backup, and a full one stopped reads](bugs/stress-6-record-5-low-disk-checkpoints.md)
 - [stress-8: replaced scripts escaped the retention budget](bugs/stress-8-filter-rows-escape-budget.md)
+- [stuck-commit: a commit that waited for a stopped shard could not be reverted](bugs/stuck-commit-cannot-be-reverted.md)
 - [Open undos filled the heap with family tries (swift-1)](bugs/swift-1-tries-fill-heap.md)
 - [sync-1: data that only the page cache holds passes for durable](bugs/sync-1-page-cache-after-failed-sync.md)
+- [After an unrelated undo, a restore takes deleted mail for mail of Junk (timeline-1)](bugs/timeline-1-restore-misfiles-mail-after-unrelated-undo.md)
+- [Cancelling an import takes back the owner's changes to a confirmed email (timeline-2)](bugs/timeline-2-cancelled-import-drops-owners-flags.md)
+- [A returned folder answered a queued write with OK and no effect (timeline-3)](bugs/timeline-3-returned-folder-drops-forwarded-write.md)
+- [Cancelling an import brings back a cancelled upload (timeline-4)](bugs/timeline-4-cancelled-import-returns-cancelled-upload.md)
 - [Cancelling an import removed what a later import had confirmed (tools-1)](bugs/tools-1-cancelled-import-removes-confirmed-mail.md)
 - [tools-1: a node under another spelling of its address deletes its replicas](bugs/tools-1-changed-address.md)
 - [tools-10, tools-11 and tools-12: a forged notice mark, a visible script and ignored parameters](bugs/tools-10-11-12-admin-input-and-access.md)
@@ -524,7 +565,7 @@ Each patch applies to the commit that it or its entry names.
 - [tools-5: an export during a move by COPY held only the source, marked `\Deleted`](bugs/tools-5-export-has-later-flags.md)
 - [The admin API ignored some bodies, and `set-password` changed its input](bugs/tools-7-8-unchecked-input.md)
 - [A deleted mailbox's aliases delivered to the next owner of its address (tools-8)](bugs/tools-8-aliases-outlive-their-mailbox.md)
-- [tools-9: with a stopped shard, an undo refuses snapshots, some cancellations and `--skip` (open)](bugs/tools-9-stopped-shard-blocks-undo-options.md)
+- [tools-9: with a stopped shard, an undo refuses snapshots, some cancellations and `--skip`](bugs/tools-9-stopped-shard-blocks-undo-options.md)
 - [A returning coordinator deleted a recovered shard (topology-1)](bugs/topology-1-returning-coordinator.md)
 - [Gaps in the return of misfiled mail from a user's folder (trash-1 to trash-6)](bugs/trash-1-to-6-return-folders.md)
 - [undo-1, delivery-4: a repeat was replayed with the first transaction's header](bugs/undo-1-delivery-4-repeat-header.md)
@@ -537,6 +578,7 @@ Each patch applies to the commit that it or its entry names.
 - [undo-9: a rescued message ended twice in INBOX](bugs/undo-9-rescued-message-duplicated.md)
 - [`UndoCyclesIT` failed now and then after pending returns](bugs/undo-cycles-test-lacks-returns.md)
 - [upgrade-1: values of level 4 reached replicas of 0.3.0](bugs/upgrade-1-level-4-values-in-old-logs.md)
+- [upgrade-2, upgrade-7: the new command line reaches a node of an earlier release](bugs/upgrade-2-7-command-line-reaches-old-node.md)
 - [Incident detection was silent, or ended incidents that continued (upgrade-3, -4, -5, web-10, web-15)](bugs/upgrade-3-4-5-web-10-15-incident-detection.md)
 - [upload-time, B2, stage-bye, leads 7 and 8: writes during an undo miss P6](bugs/upload-time-stage-bye-write-deadline.md)
 - [vault-1, stress-10: a hung backup directory disabled the admin ports, and then mail](bugs/vault-1-hung-backup-directory.md)
@@ -546,9 +588,26 @@ Each patch applies to the commit that it or its entry names.
 - [vault-6, forward-twice: a restore or a lossy recovery repeated forwards](bugs/vault-6-gap-repeats-forwards.md)
 - [vault-7: a backup of a quiet shard restored to replicas that never served](bugs/vault-7-restored-quiet-shard.md)
 - [A gap shortened the stages that were committed after it (vault-9, quorum-4)](bugs/vault-9-quorum-4-gap-shortens-later-stages.md)
+- [verdict-1: a new email is discarded or rejected as of an earlier one's time](bugs/verdict-1-new-email-gets-earlier-discard.md)
+- [verdict-2: a rescore keeps the faulty value of a map that was downloaded but not yet loaded (open)](bugs/verdict-2-rescore-keeps-value-of-unloaded-map.md)
+- [verify-memory and cutover-caps: limits of very large mailboxes (open)](bugs/verify-memory-and-cutover-caps.md)
+- [voter-1: a resumed shard waited without end for an undo that it had refused](bugs/voter-1-catch-up-awaits-refused-undo.md)
+- [voter-2: an undo from a snapshot that a stopped shard lacked omitted later mail](bugs/voter-2-pending-snapshot-omits-later-mail.md)
+- [Three observations from development (W11, W12, W13)](bugs/W11-W12-W13-unexplained-observations.md)
+- [A new coordinator leader did not widen points in time](bugs/W14-new-leader-ignores-clock-skew.md)
+- [W16: header padding hid a field from the filter](bugs/W16-header-padding.md)
+- [W17: a rescan lacked input that nothing recorded, and trains Bayes](bugs/W17-unrecorded-rescan-input.md)
+- [W18: status calls a replica healthy until its damage is read](bugs/W18-unread-damage.md)
+- [W19: INTERNALDATE lost its zone, and ENVELOPE omitted addresses](bugs/W19-served-values.md)
+- [A mistyped `--cancel-client` committed an empty undo](bugs/W2-unmatched-client.md)
+- [`undo commit` could commit a repair that its operator had not seen (W20)](bugs/W20-commit-without-revision.md)
+- [Wrong clocks stamped mail (W4, W10)](bugs/W4-W10-wrong-clocks.md)
+- [Times from a wrong clock refused valid repairs](bugs/W5-wrong-times-refuse-repairs.md)
+- [W8: a deleted copy returned beside its source, a second message went to Junk, and opened mail returned unread](bugs/W8-copies-of-misfiled-mail.md)
+- [A recovery reused the identifiers of lost mail, and erased that mail (W9, L6)](bugs/W9-L6-recovery-reuses-identifiers.md)
 - [The refusal of web-1 was too wide](bugs/web-1-refusal-was-too-wide.md)
 - [The console misreported repairs (web-1 to web-9)](bugs/web-1-to-9-console.md)
-- [The console did something else than it showed (web-11 to -14, web-17 to -22, part of web-24)](bugs/web-11-to-22-console.md)
+- [The console did something else than it showed (web-11 to -14, web-17 to -22, web-24)](bugs/web-11-to-22-console.md)
 - [A cutover left a large COPY partial (wire-1)](bugs/wire-1-cutover-interrupts-copy.md)
 - [wire-2: a rescan counted an MTA's alias as a second recipient](bugs/wire-2-alias-counts-as-recipient.md)
 - [Each sigma spelling of a login had its own guess limit (wire-3)](bugs/wire-3-sigma-spellings-multiply-guesses.md)
@@ -556,21 +615,21 @@ Each patch applies to the commit that it or its entry names.
 - [A password that is not UTF-8 was rejected (wire-5)](bugs/wire-5-password-is-not-utf8.md)
 - [wire-6, wire-7: two valid IMAP commands were refused](bugs/wire-6-7-valid-commands-are-refused.md)
 - [SIGTERM dropped a running request of the admin API (wire-8)](bugs/wire-8-sigterm-drops-admin-request.md)
-- [witness-1: A disk from before a forced recovery serves old mail (open)](bugs/witness-1-disk-from-before-recovery.md)
+- [witness-1: a disk from before a forced recovery served old mail](bugs/witness-1-disk-from-before-recovery.md)
 - [witness-3: A repeated import duplicated an email in a mailbox with over 200,000 messages](bugs/witness-3-repeated-import-duplicates-in-large-mailbox.md)
 - [witness-6: A Maildir import failed if the home directory could not be listed](bugs/witness-6-import-lists-home-directory.md)
-- [witness-8: a damaged log batch of the backup is not replaced (open)](bugs/witness-8-damaged-log-batch.md)
+- [witness-8: a damaged log batch of the backup was not replaced](bugs/witness-8-damaged-log-batch.md)
 - [witness-drop: a returning replica erases the last copy of acknowledged mail](bugs/witness-drop.md)
 - [witness-2, -4, -5, -7: Wrong answers from the state of an IMAP session](bugs/witness-imap-session-state.md)
-- [zone-stall: writes waited 2.5 s after a zone was killed in a commit (open)](bugs/zone-stall.md)
+- [zone-stall: writes waited 2.5 s after a zone was killed in a commit](bugs/zone-stall.md)
 
 ## Patches
 
 - [adaptive-transfer-rate.patch](patches/adaptive-transfer-rate.patch)
+- [automatic-voter-replacement.patch](patches/automatic-voter-replacement.patch)
 - [benchmark-folder-id-cache.patch](patches/benchmark-folder-id-cache.patch)
 - [body-read-ahead.patch](patches/body-read-ahead.patch)
 - [cutover-prefetch.patch](patches/cutover-prefetch.patch)
-- [upgrade-by-full-stop](design/upgrade-by-full-stop.md)
 - [hour-prefixed-keys.patch](patches/hour-prefixed-keys.patch)
 - [nonblocking-reads.patch](patches/nonblocking-reads.patch)
 - [ordinary-failures.patch](patches/ordinary-failures.patch)
@@ -584,6 +643,6 @@ Each patch applies to the commit that it or its entry names.
 - [skip-unaffected-mailboxes.patch](patches/skip-unaffected-mailboxes.patch)
 - [store-row-cache.patch](patches/store-row-cache.patch)
 - [time-ordered-blobs.patch](patches/time-ordered-blobs.patch)
+- [undo-follower-apply-priority.patch](patches/undo-follower-apply-priority.patch)
 - [undo-speed-after-0.2.0.patch](patches/undo-speed-after-0.2.0.patch)
-- [witness-later-epoch.patch](patches/witness-later-epoch.patch)
 - [write-behind.patch](patches/write-behind.patch)

@@ -83,9 +83,9 @@ start of a replay without a fault (`campaign --seed 52`), and two undos that mis
 
 ## After the third round of fixes
 
-Eleven more testers (models) and a second reader tried the changes from 742b6c1e1 on. Many of their finds were regressions of those fixes.
+Ten more testers (models) and a second reader tried the changes from 742b6c1e1 on. Many of their finds were regressions of those fixes.
 
-**Not tried by any tester:** the fixes of voter-1, -2, election-1, -2, restart-3, and the timeline finds. Only read, or only exercised by runs
+**Not tried by any tester:** the fixes of voter-1, -2, election-1, -2, restart-3, verdict-1 and the timeline finds. That of timeline-3 refuses writes to a returned folder's earlier UIDs for ever. Only read, or only exercised by runs
 with other aims: the elections' new probe, census-1, census-2, `SCHED_IDLE`, the ballast file, slow clocks, lost upload chunks, kept account changes and the skip of oversized mailboxes.
 
 | Recorded run | Result |
@@ -119,4 +119,6 @@ Leads:
 - Cancelling a hijacker deactivates a script that the user has since saved. ManageSieve answers `NO` to an internal failure whose outcome is unknown.
 - The refusal of the second of two forwards that 0.4.0 queued may return deleted mail after an undo.
 - A paused large stage keeps the exempt memory lease, which may stall another undo's large mailbox. A nested commit reserves its whole scope.
+- Seen: without a scan record, a late forward's subject was unfolded into a line of 1,758 bytes. Such a forward may also lose upstream `Authentication-Results` and ARC fields.
+- sender-1's script probably does not exercise its fix, because rspamd 3.4 caches maps outside the script's directory.
 - A forwarded deletion can hash 64 emails on the apply thread.
