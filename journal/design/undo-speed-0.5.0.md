@@ -38,3 +38,9 @@ The p99 rose only in the commit, to 300 to 420 ms in its first second, so the wi
 a tenth of the nodes at half speed? Where does the time go now? Do leaders stay where they are? Five nodes cannot show a tail or the loss of a zone.
 
 [The table](where-the-time-goes-0.5.0.md) has the answers.
+
+## Fourth series: the release candidate at full size
+
+**Questions, written before the run.** Since the third series, the fixes have changed the elections, the requests' deadlines and when workers use `SCHED_IDLE`, and one machine suggests that the undo became 13% slower.
+How does the candidate compare with 0.4.0 on the same 40 machines, in the same five cases? Does a killed zone still stall writes for over 2 s (zone-stall)? How long do a restart of all nodes (full-2) and
+`undo report --unchanged` (full-3) take, and does a cancelled purge return every message (full-6)? None of these showed on fewer machines.
