@@ -100,8 +100,6 @@ with other aims: the elections' new probe, census-1, census-2, `SCHED_IDLE`, the
 Checks that are due:
 
 - `LargeUndoIT` with the default request timeout, and the full size: `SCHED_IDLE` now needs the node alone in its CPU cgroup, which the scripts of the last run do not arrange.
-- The default scenario of `lossy_resume_reuses_identifiers` ends at the refused resume, so its checks of identifiers do not run.
-- `tests/bug-tests/run` leaves a killed script's nodes running.
 - The CPU time of a delivery against 0.3.0 is unmeasured. An attempt used `bench serve mix`, which 0.3.0 lacks.
 - The open bugs marked † in the README have no script.
 

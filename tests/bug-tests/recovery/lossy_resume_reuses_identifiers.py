@@ -3,7 +3,7 @@
 
 Trigger:  storage2 is backed up and storage3 is killed. A client sees a new email and flags an old one. storage2 is restored
           and resumes with storage3, and other mail arrives. Then storage1 returns and is discarded. With --control,
-          nothing is restored. storage3 reboots, except in the scenario `continuous`.
+          nothing is restored. Both reboot, except in the scenario `continuous`.
 Expected: no UID or EMAILID names two emails, QRESYNC corrects the client's cache, and the lost email is kept in a file.
           In `continuous`, the shard does not serve before storage1 returns, or it serves every email under its identifiers.
 Got:      the new email had the lost one's UID and EMAILID, QRESYNC reported nothing, and the lost email was erased.
@@ -15,7 +15,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster_harness import Cluster, log_progress, poll_until, run_main
+from cluster_harness import Cluster, SetupError, log_progress, poll_until, run_main
 from continuous_replica_support import check_continuous_restart
 from forced_recovery_reuses_identifiers import ADDRESS, read_identifiers
 
@@ -56,11 +56,10 @@ def run_scenario(arguments: argparse.Namespace) -> str | None:
             cluster.restore_data_directory(2, cluster.directory / "backup")
         if arguments.scenario == "continuous":
             return check_continuous_restart(cluster, ADDRESS, {1: "first", 2: "lost"}) or check_identifiers(cluster, before)
-        cluster.start_node(2)
-        cluster.start_after_reboot(3)
+        cluster.start_after_reboot(2, 3)
         cluster.wait_until_leaderless(2, 3)
         if not cluster.resume_cluster():
-            return None
+            raise SetupError("`cluster resume` was refused, so the identifiers were not checked")
         cluster.deliver_emails(ADDRESS, "after", 3)
         if violation := check_identifiers(cluster, before):
             return violation
