@@ -1,0 +1,10 @@
+# Cancelling an import removes the original of an uploaded copy (reader-1)
+
+**Found by** an independent tester (a model), before release 0.5.0.
+
+**How it shows.** The owner moves an imported email from INBOX to Archive, and uploads a copy to INBOX. A second import has the email too.
+Cancelling only the first import removes the message in Archive. If the owner has deleted the copy since, no message is left.
+
+**Cause.** The second import matches the upload in its folder, and confirms only that email. The original has equal bytes but stays revoked, and rule 10 reinstates no revoked email.
+
+Open. `history/reader_cancelled_import_loses_original_of_upload` shows it.
