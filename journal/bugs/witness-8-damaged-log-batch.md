@@ -5,7 +5,25 @@
 **Cause.** The audit compares listings. A verification marked only damaged blocks.
 
 **Fix.** It marks log batches too, and the audit counts a marked one as missing, so a new run begins unless another leader's batch covers the entries.
-The verification therefore reads those batches too. Rejected: reading every batch back doubles the traffic, and the next checkpoint ends the need for a batch anyway.
+The verification therefore reads those batches too. That left two faults, which the next section fixes.
+
+## Without a verification, and before the latest checkpoint
+
+| How it showed | Fix | Tests |
+| --- | --- | --- |
+| Until `backup verify` ran, `backup create` confirmed instants that no restore reached. Nothing else read a batch. | The leader reads each batch back once (`scrub_index`). `backup create` reads the batches that its instant needs, marks a damaged one, and waits for the new run. | `LostObjectTest.logBatchThatIsDamagedAtItsUploadEndsItsRun`, `logVerificationFindsABatchThatIsDamagedAfterItsScrub`; `CommandLineTest.backupCreateWaitsForAnIntactLog`; scenario `unverified` |
+| `backup status` showed the instants after a damaged or missing batch that preceded the latest checkpoint, also after `backup verify` had named it. The audit looks only at the log after that checkpoint. | The verification marks holes too. When the markers change, the leader records the intact end of each checkpoint of any run, and the status omits the instants from there to the next checkpoint. | `LostObjectTest.statusOmitsInstantsOfALostBatchBeforeTheLatestCheckpoint`; scenario `earlier` |
+
+Both scenarios failed on real processes before the fix.
+
+**What no check can give.** A store can damage an object after its last read, so a confirmation holds for the time of the reading. `backup create` reads no blocks, which would be the whole backup; the scrub and `backup verify` do.
+It stops reading after a minute, with a warning: a day's log of 64 busy shards has 1.8 million batches, and an existing script's `--max-wait` would expire. The status learns of a marker with the leader's next check, about 10 s later.
+
+**Rejected.** Reading a batch back in the upload's own thread halves its rate, and a slow upload causes gaps. Computing the gaps in `backup status` lists up to 30 days of log for each poll.
+
+**Cost.** Each batch is downloaded once, and each group lists two more directories every 10 s. `backup create` takes at least 0.5 s, plus the reading. `Run` has two more fields.
+
+## Leads
 
 The testers' leads on the same code:
 

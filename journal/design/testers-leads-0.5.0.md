@@ -108,11 +108,7 @@ Leads:
 - Seen: confirmed imports can return to the wrong folder after renames.
 - Seen: shown phishing that was deleted, restored, deleted again and then discarded returns to INBOX, not Junk.
 - Seen: `mailbox restore` can omit an empty deleted folder, and its paging is quadratic (81 s for 140,000 messages on a loaded machine).
-- Seen: a restored undo of 0.4.0 commits without the documented new replay.
 - Seen: a new cluster's first `APPEND`s got `BYE` three times at a load near 200.
-- `cluster restart` of a 0.3.0 cluster with one storage node probably times out, after the level has risen.
-- An interrupted `backup restore --mailbox` cannot be repeated into its directory. A helpdesk's restore can reach a 0.4.0 node during the upgrade.
-- `backup status` may claim instants after a damaged batch that precedes the latest checkpoint.
 - A rescan drops a second milter's `X-Spam-*` fields. Redis maps are outside the rescore's digest.
 - Cancelling a hijacker deactivates a script that the user has since saved. ManageSieve answers `NO` to an internal failure whose outcome is unknown.
 - The refusal of the second of two forwards that 0.4.0 queued may return deleted mail after an undo.

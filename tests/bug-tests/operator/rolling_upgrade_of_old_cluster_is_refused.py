@@ -5,6 +5,7 @@ Trigger:  storage3 and then the front-end of a cluster of the scenario's release
           unfinished: the storage nodes of a 0.3.0 cluster run 0.4.0, but the front-end does not, so the level is 3.
           paused: the other storage nodes of a 0.3.0 cluster are paused while storage3 starts.
           absent: the full stop of a 0.3.0 cluster ends without storage3, which returns after the rise.
+          single: `cluster restart` of a 0.3.0 cluster with one storage node, which has no peer to refuse, must finish the upgrade.
           With --control, only the full stop happens.
 Expected: the node exits, names the way to upgrade, and starts on its previous release again. One that could not ask refuses its peers.
           A full stop then keeps every email.
@@ -19,7 +20,7 @@ sys.dont_write_bytecode = True
 from local_cluster import LAUNCHER, Cluster, build_previous_release, create_email, run_script, wait_until
 
 ADDRESS = "user@example.org"
-SCENARIOS = ("0.3.0", "0.2.0", "0.1.0", "unfinished", "paused", "absent")
+SCENARIOS = ("0.3.0", "0.2.0", "0.1.0", "unfinished", "paused", "absent", "single")
 
 
 def start_beside_paused_peers(cluster: Cluster) -> subprocess.Popen:
@@ -45,7 +46,8 @@ def start_beside_paused_peers(cluster: Cluster) -> subprocess.Popen:
 
 def check_upgrade(arguments) -> str | None:
     scenario = "" if arguments.control else arguments.scenario
-    with Cluster(arguments.base_port, launcher=build_previous_release(scenario if scenario.startswith("0.") else "0.3.0")) as cluster:
+    first_launcher = build_previous_release(scenario if scenario.startswith("0.") else "0.3.0")
+    with Cluster(arguments.base_port, launcher=first_launcher, storage_node_count=1 if scenario == "single" else 3) as cluster:
         cluster.create_mailboxes(ADDRESS)
         cluster.deliver_emails(ADDRESS, create_email("first"))
         if scenario == "unfinished":
@@ -55,6 +57,10 @@ def check_upgrade(arguments) -> str | None:
             storage_launcher = cluster.launcher
         if scenario == "paused":
             start_beside_paused_peers(cluster).kill()
+        elif scenario == "single":
+            exit_status, result = cluster.run_command("cluster", "restart", launcher=LAUNCHER)
+            if exit_status != 0:
+                return f"`cluster restart` fails with {result}"
         elif scenario not in ("", "absent"):
             for name, launcher in (("storage3", storage_launcher), ("frontend1", cluster.launcher)):
                 cluster.run_json("cluster", "stop-node", name)

@@ -46,7 +46,8 @@ public final class AdminServer implements Protocol {
         this(tokens);
         Backend backend = new Backend(agent, shardClient);
         allowHelpdeskRoutes();
-        new NodeRoutes(agent::isReady, scrapeMetrics).register(router);
+        new NodeRoutes(agent::isReady, scrapeMetrics)
+                .register(router, () -> agent.getTopology().getFeatureLevel());
         new ClusterRoutes(backend, agent).register(router);
         new RecoveryRoutes(backend, agent.getRpcClient(), agent.getIdempotentClient()).register(router);
         new BackupRoutes(backend, agent, backup).register(router);

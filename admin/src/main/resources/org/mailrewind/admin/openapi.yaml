@@ -27,7 +27,7 @@ paths:
     get:
       summary: The caller's token
       responses:
-        "200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, role: {enum: [read, helpdesk, admin]}, read_only: {type: boolean}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {properties: {name: {type: string}, role: {enum: [read, helpdesk, admin]}, read_only: {type: boolean}, feature_level: {type: integer}}}}}}
 
   /api/v1/cluster:
     get:
@@ -449,6 +449,8 @@ paths:
       summary: The instants that the backup can restore
       parameters:
         - {name: from, in: query, schema: {type: string}, description: The id of another cluster's backup}
+        - {name: job, in: query, schema: {type: string}, description: "A random id. Once the backup has an instant later than `after`, its log batches are read for up to a minute. Repeat the request with the id while `log_verification` is `running`, and with a new one if it is `damaged`."}
+        - {name: after, in: query, schema: {type: string}, description: An RFC 3339 time. `job` needs it.}
       responses:
         "200":
           description: OK
@@ -458,6 +460,7 @@ paths:
                 properties:
                   id: {type: string}
                   time: {type: string, description: The cluster's time}
+                  log_verification: {properties: {state: {enum: [running, intact, timed_out, damaged]}, time: {type: string, description: The instant whose log was read}}}
                   start: {type: [string, "null"]}
                   end: {type: [string, "null"]}
                   lag_seconds: {type: [number, "null"]}

@@ -13,11 +13,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.ClusterBackup;
 import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.LogVerification;
 import org.mailrewind.backup.catalog.Progress;
 import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.restore.ClusterRestore;
@@ -110,6 +112,18 @@ public final class BackupService implements AutoCloseable {
                     }
                 },
                 progress);
+    }
+
+    /** Reads the log batches of this cluster's own backup that a restore of {@code timeMs} needs. Damaged ones are replaced afterwards. */
+    public LogVerification.Result verifyLog(long timeMs, BooleanSupplier isTimedOut) {
+        ClusterBackup backup = selectBackup(null);
+        return LogVerification.verifyLog(
+                backup.withRetries(),
+                timeMs,
+                // The store of `withRetries` only reads.
+                (group, objectId) ->
+                        new GroupBackup(options.store(), backup.id(), group.groupId()).putDamageMarker(objectId),
+                isTimedOut);
     }
 
     public ClusterRestore.Result restoreCluster(

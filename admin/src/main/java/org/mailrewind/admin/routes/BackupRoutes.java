@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.mailrewind.admin.http.Router;
 import org.mailrewind.backup.BackupService;
 import org.mailrewind.backup.Jobs;
 import org.mailrewind.backup.catalog.ClusterBackup;
+import org.mailrewind.backup.catalog.LogVerification;
 import org.mailrewind.backup.catalog.Progress;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.catalog.Verification;
@@ -33,6 +37,8 @@ import org.mailrewind.model.Address;
 
 /** The backup's status, its verification and its restores. They work on a node that has no cluster. */
 public final class BackupRoutes {
+    private static final Duration LOG_VERIFICATION_TIMEOUT = Duration.ofMinutes(1);
+
     private final Backend backend;
     private final StorageAgent agent;
     private final @Nullable BackupService service;
@@ -65,7 +71,7 @@ public final class BackupRoutes {
         return service;
     }
 
-    private JsonNode getStatus(Request request) {
+    private JsonNode getStatus(Request request) throws InterruptedException {
         String from = request.findParameter("from").orElse(null);
         try {
             ClusterBackup backup = getService().selectBackup(from);
@@ -101,10 +107,31 @@ public final class BackupRoutes {
                         .put("start", Names.formatTime(ranges.get(index - 1).endMs()))
                         .put("end", Names.formatTime(ranges.get(index).startMs()));
             }
+            Optional<String> jobId = request.findParameter("job");
+            if (isOwn && jobId.isPresent() && !ranges.isEmpty()) {
+                long afterMs = Arguments.parseTimeMs("after", request.getParameter("after"), nowMs);
+                long timeMs = Math.max(afterMs + 1, ranges.getLast().startMs());
+                if (timeMs <= ranges.getLast().endMs()) {
+                    status.set("log_verification", pollLogVerification(jobId.get(), timeMs));
+                }
+            }
             return status;
-        } catch (BackupException e) {
+        } catch (BackupException | ExecutionException e) {
             throw translateFailure(e);
         }
+    }
+
+    private JsonNode pollLogVerification(String jobId, long timeMs) throws InterruptedException, ExecutionException {
+        ObjectNode result = jobs.pollJob("verify log " + jobId, jobId, _ -> {
+                    long deadlineNanos = System.nanoTime() + LOG_VERIFICATION_TIMEOUT.toNanos();
+                    LogVerification.Result state =
+                            getService().verifyLog(timeMs, () -> System.nanoTime() - deadlineNanos >= 0);
+                    return Json.createObject()
+                            .put("state", state.name().toLowerCase(Locale.ROOT))
+                            .put("time", Names.formatTime(timeMs));
+                })
+                .result();
+        return result != null ? result : Json.createObject().put("state", "running");
     }
 
     private JsonNode initializeStore(Request request) throws InterruptedException {

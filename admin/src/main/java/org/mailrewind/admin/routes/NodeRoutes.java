@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,14 +49,15 @@ public record NodeRoutes(BooleanSupplier ready, Supplier<String> scrapeMetrics) 
                         200, "text/plain; version=0.0.4; charset=utf-8", ByteString.copyFromUtf8(scrapeMetrics.get())));
     }
 
-    public void register(Router router) {
+    public void register(Router router, IntSupplier featureLevel) {
         registerMonitoring(router);
         router.addQuery(
                 "/identity",
                 request -> Json.createObject()
                         .put("name", request.getActor())
                         .put("role", request.token().orElseThrow().role().name().toLowerCase(Locale.ROOT))
-                        .put("read_only", request.token().orElseThrow().readOnly()));
+                        .put("read_only", request.token().orElseThrow().readOnly())
+                        .put("feature_level", featureLevel.getAsInt()));
         router.addRoute(
                 "GET", Router.API_PREFIX + "/openapi.yaml", Router.Access.PUBLIC, _ -> readFile("", "openapi.yaml"));
         // The console's files hold no cluster data: the page asks for a token and then calls the API.

@@ -33,7 +33,7 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     /**
      * The objects that have a damage marker. One may have been replaced or deleted since.
      *
-     * @param rangesByRunId those of log batches
+     * @param rangesByRunId those of damaged log batches, and of holes in the log
      */
     public record DamageMarkers(Set<String> blockIds, Map<String, Set<LogRange>> rangesByRunId) {
         public Set<LogRange> getRanges(String runId) {
@@ -215,7 +215,7 @@ public record GroupBackup(EncryptedStore store, String clusterId, String groupId
     }
 
     /** Like {@link #isBlockDamaged}. */
-    boolean isLogBatchDamaged(String runId, LogRange range) {
+    public boolean isLogBatchDamaged(String runId, LogRange range) {
         return isObjectDamaged(getLogName(runId, range));
     }
 

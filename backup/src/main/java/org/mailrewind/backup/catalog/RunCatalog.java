@@ -123,16 +123,20 @@ public record RunCatalog(List<Run> runs, List<RunVersion> versions, String first
                 && recovered.getRetentionClockMs() > run.getCheckpoints(0).getRetentionClockMs();
     }
 
-    /** Returns a range for each restorable run. One whose log was found to have a hole ends before that. */
+    /** Returns the restorable ranges of each run, without the instants that need a known hole of its log. */
     List<TimeRange> listRestorableRanges() {
         Map<String, Long> intactEnds = new HashMap<>();
         runs.forEach(run -> intactEnds.putAll(run.getIntactEndMsByRunIdMap()));
+        Map<String, Long> checkpointEnds = runs.stream()
+                .max(Comparator.comparingLong(Run::getTerm).thenComparing(Run::getId))
+                .map(Run::getIntactEndMsByManifestIdMap)
+                .orElse(Map.of());
         return listValidRuns().stream()
                 .map(run -> run.toBuilder()
                         .setCompleteMs(
                                 Math.min(run.getCompleteMs(), intactEnds.getOrDefault(run.getId(), Long.MAX_VALUE)))
                         .build())
-                .flatMap(run -> TimeRange.findRestorable(run).stream())
+                .flatMap(run -> TimeRange.listRestorable(run, checkpointEnds).stream())
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package org.mailrewind.backup.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.mailrewind.backup.proto.CheckpointSummary;
@@ -14,6 +15,26 @@ public record TimeRange(long startMs, long endMs) {
     public static Optional<TimeRange> findRestorable(Run run) {
         return findFromFirst(
                 run, run.getCheckpointsList().stream().filter(checkpoint -> !checkpoint.getIsIncomplete()));
+    }
+
+    /** Like {@link #findRestorable}, but without the instants from each checkpoint's intact end to the next checkpoint. */
+    static List<TimeRange> listRestorable(Run run, Map<String, Long> intactEndsByManifestId) {
+        List<TimeRange> ranges = new ArrayList<>();
+        long endMs = run.getCompleteMs();
+        for (CheckpointSummary checkpoint : run.getCheckpointsList().reversed()) {
+            if (checkpoint.getIsIncomplete()) {
+                continue;
+            }
+            long intactEndMs = Math.min(
+                    endMs, intactEndsByManifestId.getOrDefault(GroupBackup.getManifestId(run, checkpoint), endMs));
+            if (checkpoint.getTimeMs() <= intactEndMs) {
+                ranges.add(new TimeRange(checkpoint.getTimeMs(), intactEndMs));
+                endMs = checkpoint.getTimeMs();
+            } else {
+                endMs = Math.min(endMs, checkpoint.getTimeMs() - 1);
+            }
+        }
+        return mergeRanges(ranges.stream());
     }
 
     /** Like {@link #findRestorable}, but includes the checkpoints that lacked an object, which may have returned. */

@@ -41,7 +41,7 @@ public final class Verification {
         return verifyBackup(backup, (_, _) -> {}, progress);
     }
 
-    /** Passes the id of each block or log batch that exists but is damaged to {@code damageListener}. */
+    /** Passes the id of each damaged block, and of each damaged or missing log batch, to {@code damageListener}. */
     public static Result verifyBackup(
             ClusterBackup backup, BiConsumer<GroupBackup, String> damageListener, LongConsumer progress) {
         Verification verification = new Verification(damageListener, progress);
@@ -132,9 +132,7 @@ public final class Verification {
             return group.readLogBatch(runId, range).getSerializedSize();
         } catch (BackupException.DamagedException e) {
             addProblem(e);
-            if (group.isLogBatchDamaged(runId, range)) {
-                damageListener.accept(group, GroupBackup.formatLogBatchId(runId, range));
-            }
+            damageListener.accept(group, GroupBackup.formatLogBatchId(runId, range));
             return 0;
         }
     }

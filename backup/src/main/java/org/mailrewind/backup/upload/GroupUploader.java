@@ -6,10 +6,14 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.backup.catalog.GroupBackup;
+import org.mailrewind.backup.catalog.GroupBackup.DamageMarkers;
+import org.mailrewind.backup.catalog.GroupBackup.LogRange;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.proto.CheckpointSummary;
 import org.mailrewind.backup.proto.LogBatch;
@@ -60,6 +64,7 @@ final class GroupUploader {
     private long nextAuditMs = Long.MIN_VALUE;
     private long nextGapCheckMs = Long.MIN_VALUE;
     private long nextPruningMs = Long.MIN_VALUE;
+    private Map<String, Set<LogRange>> auditedLogMarkers = Map.of();
 
     GroupUploader(RaftGroup<?, ?> group, GroupBackup backup, UploadOptions options) {
         restorableEndMs = options.clock().millis();
@@ -186,6 +191,7 @@ final class GroupUploader {
                     .setScrubClockMs(previous.getRun().getScrubClockMs())
                     .setFirstKeptId(previous.getRun().getFirstKeptId())
                     .putAllIntactEndMsByRunId(previous.getIntactEnds())
+                    .putAllIntactEndMsByManifestId(previous.getRun().getIntactEndMsByManifestIdMap())
                     .build();
             if (!previous.getLatestManifestId().isEmpty()) {
                 LOG.warn("The backup of {} has a gap until its next checkpoint; see `backup status`", backup.groupId());
@@ -244,13 +250,18 @@ final class GroupUploader {
             return false;
         }
         nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
-        boolean isAuditDue = nowMs >= nextAuditMs;
+        DamageMarkers markers = backup.listDamageMarkers();
+        boolean haveLogMarkersChanged = !markers.rangesByRunId().equals(auditedLogMarkers);
+        boolean isAuditDue = nowMs >= nextAuditMs || haveLogMarkersChanged;
         if (isAuditDue) {
             int objectCount = RunAudit.auditRun(leader, open, ids -> BlockScrub.takeDueBlocks(leader, open, ids));
             nextAuditMs = nowMs + MAINTENANCE_INTERVAL_MS * (1 + objectCount / LISTING_PAGE_SIZE);
         }
-        if (nowMs >= nextGapCheckMs) {
+        if (nowMs >= nextGapCheckMs || haveLogMarkersChanged) {
             nextGapCheckMs = nowMs + GAP_CHECK_INTERVAL_MS;
+            RunAudit.recordIntactEnds(backup, open, markers);
+            // A run that has replaced `open` meanwhile may lack the result.
+            auditedLogMarkers = open.isAbandoned() ? Map.of() : markers.rangesByRunId();
             RunAudit.reopenIntactRuns(backup, open);
         }
         open.deleteObsoleteVersions();
@@ -260,6 +271,8 @@ final class GroupUploader {
                 && new Pruner(leader, open).pruneStore(isUploadFailing)) {
             nextPruningMs = nowMs + leader.options().getCheckpointIntervalMs() / PRUNING_COUNT_PER_CHECKPOINT;
         }
+        // This follows the pruning, because a full store refuses a damage marker.
+        BlockScrub.scrubNewLogBatches(leader, open);
         return true;
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.DamageMarkers;
@@ -82,6 +83,52 @@ final class RunAudit {
         return listedBlockIds.size() + ranges.size();
     }
 
+    /** Unmarks the log batches that have returned, and records the intact end of each checkpoint whose log has a marked hole. */
+    static void recordIntactEnds(GroupBackup backup, OpenRun open, DamageMarkers earlierMarkers) {
+        Map<String, Long> endsByManifestId = new HashMap<>();
+        if (!earlierMarkers.rangesByRunId().isEmpty()) {
+            // One batch that is still damaged keeps the gap, so a few reads per check suffice.
+            earlierMarkers
+                    .rangesByRunId()
+                    .forEach((runId, ranges) -> ranges.stream()
+                            .limit(MAX_READ_BATCH_COUNT)
+                            .forEach(range -> backup.unmarkIfIntact(runId, range)));
+            DamageMarkers markers = backup.listDamageMarkers();
+            for (Run run : backup.readCatalog().runs()) {
+                if (!markers.getRanges(run.getId()).isEmpty()) {
+                    endsByManifestId.putAll(findIntactEnds(backup, run, markers));
+                }
+            }
+        }
+        open.updateRun(run -> run.clearIntactEndMsByManifestId().putAllIntactEndMsByManifestId(endsByManifestId));
+    }
+
+    private static Map<String, Long> findIntactEnds(GroupBackup backup, Run run, DamageMarkers markers) {
+        long startIndex = LogCoverage.getStartIndex(run);
+        Set<LogRange> intact = listIntactRanges(backup, run, startIndex, markers);
+        List<LogRange> selected = LogCoverage.selectRanges(intact, startIndex, run.getLastIndex());
+        // A hole without a marker may consist of batches that the store lists with a delay.
+        Predicate<LogRange> isMarkedHole = range -> !intact.contains(range)
+                && markers.getRanges(run.getId()).stream()
+                        .anyMatch(marked ->
+                                marked.firstIndex() <= range.lastIndex() && range.firstIndex() <= marked.lastIndex());
+        Map<String, Long> endsByManifestId = new HashMap<>();
+        for (CheckpointSummary checkpoint : run.getCheckpointsList()) {
+            List<LogRange> needed = selected.stream()
+                    .filter(range -> range.lastIndex() > checkpoint.getIndex())
+                    .toList();
+            if (needed.stream().anyMatch(isMarkedHole)) {
+                endsByManifestId.put(
+                        GroupBackup.getManifestId(run, checkpoint),
+                        findCompleteMs(
+                                backup,
+                                run,
+                                needed.stream().takeWhile(intact::contains).toList()));
+            }
+        }
+        return endsByManifestId;
+    }
+
     /** Drops the recorded end of an earlier run whose missing log batches have returned. */
     static void reopenIntactRuns(GroupBackup backup, OpenRun open) {
         Set<String> runIds = open.getRun().getIntactEndMsByRunIdMap().keySet();
@@ -89,11 +136,6 @@ final class RunAudit {
             return;
         }
         RunCatalog catalog = backup.readCatalog();
-        DamageMarkers earlierMarkers = backup.listDamageMarkers();
-        // One batch that is still damaged keeps the gap, so a few reads per check suffice.
-        runIds.forEach(runId -> earlierMarkers.getRanges(runId).stream()
-                .limit(MAX_READ_BATCH_COUNT)
-                .forEach(range -> backup.unmarkIfIntact(runId, range)));
         DamageMarkers markers = backup.listDamageMarkers();
         for (String runId : runIds) {
             boolean isObsolete = catalog.isRunExpired(runId)

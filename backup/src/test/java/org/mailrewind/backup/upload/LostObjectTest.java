@@ -12,8 +12,11 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.backup.catalog.GroupBackup;
 import org.mailrewind.backup.catalog.GroupBackup.LogRange;
+import org.mailrewind.backup.catalog.LogVerification;
 import org.mailrewind.backup.catalog.TimeRange;
 import org.mailrewind.backup.catalog.Verification;
 import org.mailrewind.backup.store.BackupException;
@@ -261,6 +264,75 @@ final class LostObjectTest extends StoreFixture {
         runCycles(RETENTION.multipliedBy(2));
         assertThat(store.listNames("/damaged/")).isEmpty();
         assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void logBatchThatIsDamagedAtItsUploadEndsItsRun() throws IOException {
+        long timeMs = runCycles(3);
+        group.commitCommand();
+        uploader.uploadLog();
+        damageObjects(List.of(store.listNames("/log/").getLast()));
+
+        electLeader(1);
+
+        assertRestores(runCycles(5));
+        assertThat(backup.listRestorableRanges().getFirst().endMs()).isEqualTo(timeMs);
+    }
+
+    @Test
+    void logVerificationFindsABatchThatIsDamagedAfterItsScrub() throws IOException {
+        runCycles(4);
+        String batch = store.listNames("/log/").getLast();
+        long timeMs = runCycles(3);
+        assertThat(verifyLog(timeMs)).isEqualTo(LogVerification.Result.INTACT);
+        assertThat(LogVerification.verifyLog(backup, timeMs, GroupBackup::putDamageMarker, () -> true))
+                .isEqualTo(LogVerification.Result.TIMED_OUT);
+
+        damageObjects(List.of(batch));
+        assertThat(verifyLog(timeMs)).isEqualTo(LogVerification.Result.DAMAGED);
+
+        long laterMs = runCycles(4);
+        assertThat(verifyLog(laterMs)).isEqualTo(LogVerification.Result.INTACT);
+        assertRestores(laterMs);
+    }
+
+    private LogVerification.Result verifyLog(long timeMs) {
+        return LogVerification.verifyLog(backup, timeMs, GroupBackup::putDamageMarker, () -> false);
+    }
+
+    @ParameterizedTest(name = "missing: {0}, in an earlier run: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void statusOmitsInstantsOfALostBatchBeforeTheLatestCheckpoint(boolean isMissing, boolean isInEarlierRun)
+            throws IOException {
+        long intactMs = runCycles(3);
+        long lostMs = runCycles(1);
+        List<String> batch = List.of(store.listNames("/log/").getLast());
+        long laterMs = runCycles(CHECKPOINT_INTERVAL);
+        if (isInEarlierRun) {
+            startNewRun();
+        }
+        Map<String, byte[]> removed = removeObjects(batch);
+        if (!isMissing) {
+            store.objects().put(batch.getFirst(), new byte[1]);
+        }
+
+        Verification.verifyBackup(backup, GroupBackup::putDamageMarker, _ -> {});
+        runCycles(2);
+        electLeader(1);
+        runCycles(1);
+
+        List<TimeRange> ranges = backup.listRestorableRanges();
+        assertThat(ranges.getFirst().endMs()).isEqualTo(intactMs);
+        assertThat(ranges.get(1).startMs()).isBetween(lostMs + 1, laterMs);
+        for (TimeRange range : ranges) {
+            assertRestores(range.startMs());
+            assertRestores(range.endMs());
+        }
+
+        store.objects().putAll(removed);
+        electLeader(0);
+        runCycles(2);
+        assertThat(backup.listRestorableRanges().getFirst().endMs()).isGreaterThanOrEqualTo(laterMs);
     }
 
     @Test

@@ -143,9 +143,10 @@ public final class AdminClient {
             ObjectNode status = get(CLUSTER_STATUS.with("survey", "false"));
             return status.path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
         } catch (ApiException e) {
-            // A helpdesk token cannot read the level, so only the node checks its restore.
+            // A helpdesk token cannot read the cluster's status. A node of an earlier release omits `feature_level`
+            // here.
             if (e.getBody().path("code").asText().equals("forbidden")) {
-                return true;
+                return get(Resource.of("identity")).path("feature_level").asInt() >= FeatureLevel.LATEST.getNumber();
             }
             throw e;
         }

@@ -72,21 +72,41 @@ final class BackupCommands extends BaseCommand {
         long deadlineNanos = System.nanoTime() + maxWait.toNanos();
         ObjectNode status = getClient().get(Resource.of("backup"));
         Instant requiredEnd = getLatestLeaderTime(status);
-        while (!isComplete(status, requiredEnd)) {
-            if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new IOException(
-                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`"
-                                + formatBackupWarnings());
-            }
+        String jobId = UUID.randomUUID().toString();
+        boolean hasFoundDamage = false;
+        while (true) {
             Thread.sleep(POLL_INTERVAL);
             boolean hadEnd = status.hasNonNull("end");
-            status = getClient().get(Resource.of("backup"));
+            status = getClient().get(Resource.of("backup").with("job", jobId).with("after", requiredEnd.toString()));
             // The clocks may have been set back. An end from before that is hidden until they reach it again.
             requiredEnd = hadEnd
                     ? Collections.min(List.of(requiredEnd, getLatestLeaderTime(status)))
                     : getLatestLeaderTime(status);
+            boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
+            // The state is empty for a node of release 0.4.0, which does not read the log.
+            String logState = status.path("log_verification").path("state").asText();
+            if (logState.equals("damaged")) {
+                hasFoundDamage = true;
+                jobId = UUID.randomUUID().toString();
+            } else if (isComplete(status, requiredEnd)
+                    && (!logState.equals("running") || (isOverdue && !hasFoundDamage))) {
+                if (logState.equals("running") || logState.equals("timed_out")) {
+                    getErrorOutput()
+                            .println("Warning: the log since the latest checkpoints was read back only in part;"
+                                    + " `backup verify` reads all of it.");
+                }
+                printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
+                return;
+            }
+            if (isOverdue) {
+                throw new IOException(
+                        "the backup has not caught up within --max-wait; see `cluster status` and `backup status`"
+                                + (hasFoundDamage
+                                        ? "; a log batch is missing or damaged, and `backup verify` names it"
+                                        : "")
+                                + formatBackupWarnings());
+            }
         }
-        printResult(status.set("time", status.get("end")), BackupCommands::formatStatus);
     }
 
     /** They have the store's own errors. */
@@ -199,15 +219,18 @@ final class BackupCommands extends BaseCommand {
     }
 
     private int exportMailbox(ObjectNode body, String mailbox, Path maildir) throws IOException, InterruptedException {
+        String label = body.put("mailbox", mailbox).toString();
         // An export updates its directory, which would take a newer one back to the backup's instant.
-        if (Files.isDirectory(maildir)) {
+        if (Files.isDirectory(maildir) && !MaildirExporter.isUnfinished(maildir, label)) {
             try (Stream<Path> entries = Files.list(maildir)) {
                 if (entries.findAny().isPresent()) {
-                    throw new IOException(maildir + " is not empty; --maildir must name a new or empty directory");
+                    throw new IOException(
+                            maildir
+                                    + " is not empty; --maildir must name a new or empty directory, or that of an interrupted restore with the same options");
                 }
             }
         }
-        ObjectNode copy = runJob(Resource.of("backup", "copies"), body.put("mailbox", mailbox));
+        ObjectNode copy = runJob(Resource.of("backup", "copies"), body);
         String id = copy.path("id").asText();
         ObjectNode result;
         try (ProgressBar progress = new ProgressBar(getErrorOutput())) {
@@ -216,7 +239,7 @@ final class BackupCommands extends BaseCommand {
                 throw new IOException("the mailbox " + mailbox + " was deleted before "
                         + copy.path("time").asText() + "; select an earlier time with --at");
             }
-            result = new MaildirExporter(client, mailbox, progress).exportMailbox(maildir);
+            result = new MaildirExporter(client, mailbox, progress).exportMailbox(maildir, label);
         } finally {
             getClient().delete(Resource.of("backup", "copies", id));
         }

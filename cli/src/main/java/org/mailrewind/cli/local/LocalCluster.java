@@ -139,10 +139,23 @@ public final class LocalCluster {
     /** Waits until the cluster can spare the node, then stops and starts it. */
     public void restartNode(String name) throws IOException, InterruptedException {
         if (processes.findProcesses().containsKey(getNode(name).name())) {
-            waitUntilHealthy();
+            if (!waitUntil(START_TIMEOUT, () -> canSpareNode(fetchStatus(), name))) {
+                throw createTimeoutError("become healthy");
+            }
             stopNode(name);
         }
         startNode(name, List.of());
+    }
+
+    /** A running front-end counts as down if the cluster refuses its release, and the cluster stays unhealthy until its restart. */
+    private static boolean canSpareNode(JsonNode status, String name) {
+        return status.path("healthy").asBoolean()
+                || (status.path("serving").asBoolean()
+                        && status.path("nodes")
+                                .valueStream()
+                                .anyMatch(node -> node.path("name").asText().equals(name)
+                                        && node.path("role").asText().equals("frontend")
+                                        && node.path("state").asText().equals("down")));
     }
 
     /** Returns the first healthy status. A later one could fall into the transfer of a leadership. */

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -73,6 +74,11 @@ public final class MaildirExporter {
 
     /** Returns the counts {@code folders}, {@code exported}, {@code existing} and {@code scripts}, with {@code warnings} and {@code failures}. */
     public ObjectNode exportMailbox(Path root) throws IOException, InterruptedException {
+        return exportMailbox(root, "");
+    }
+
+    /** {@link #isUnfinished} recognizes {@code label} until this export has succeeded, or another one has begun. */
+    public ObjectNode exportMailbox(Path root, String label) throws IOException, InterruptedException {
         JsonNode initialMailbox = listing.fetchMailbox();
         createPrivateDirectory(root);
         // Concurrent exports would share temporary files, and mix their keyword letters and UID lists.
@@ -80,8 +86,20 @@ public final class MaildirExporter {
             if (lockFile.tryLock() == null) {
                 throw new IOException("another export is writing to " + root + "; wait until it has ended");
             }
-            return writeMailbox(root, initialMailbox);
+            lockFile.truncate(0).write(StandardCharsets.UTF_8.encode(label));
+            lockFile.force(false);
+            ObjectNode result = writeMailbox(root, initialMailbox);
+            if (failures.isEmpty()) {
+                lockFile.truncate(0);
+            }
+            return result;
         }
+    }
+
+    /** Returns whether the latest export to {@code root} had the non-empty {@code label}, and has not succeeded. */
+    public static boolean isUnfinished(Path root, String label) throws IOException {
+        Path lockFile = root.resolve(MaildirFormat.LOCK_FILE);
+        return Files.isRegularFile(lockFile) && Files.readString(lockFile).equals(label);
     }
 
     private ObjectNode writeMailbox(Path root, JsonNode initialMailbox) throws IOException, InterruptedException {

@@ -48,7 +48,7 @@ final class MaildirFormat {
     /** Names the mailbox and the installation whose email ids the base names hold. */
     static final String SOURCE_FILE = "mailrewind-source";
 
-    /** An empty file that a running export locks. */
+    /** A running export locks it. It is empty, or has the label of an unfinished export. */
     static final String LOCK_FILE = "mailrewind-lock";
 
     /** What an export records in a file's base name. */

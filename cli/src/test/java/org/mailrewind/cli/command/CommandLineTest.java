@@ -100,10 +100,52 @@ class CommandLineTest {
     }
 
     @Test
-    void helpdeskRestoresWithoutReadingTheFeatureLevel() {
-        addReply(403, "{'error': 'the token has the role helpdesk', 'code': 'forbidden'}");
+    void helpdeskRestoreWaitsForTheUpgrade() {
+        for (String identity : List.of("{}", "{'feature_level': " + FeatureLevel.LATEST.getNumber() + "}")) {
+            addReply(403, "{'error': 'the token has the role helpdesk', 'code': 'forbidden'}");
+            addReply(200, identity);
+        }
         addReply(200, "{'operation_id': 'op1', 'kind': 'restore', 'messages_restored': 1}");
         assertThat(execute("mailbox", "restore", "a@b")).isZero();
+        assertThat(requests)
+                .hasSize(5)
+                .last()
+                .extracting(Request::target)
+                .asString()
+                .contains("/restores");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "backup restore --mailbox a@b --at 1d, true",
+        "backup restore --mailbox a@b --at 2d, false",
+        "mailbox export a@b, false"
+    })
+    void interruptedRestoreOfAMailboxContinuesOnlyIfItWasTheLastWriter(String firstCommand, boolean isAccepted) {
+        String option = " --maildir " + directory.resolve("maildir");
+        String repeatedCommand = "backup restore --mailbox a@b --at 1d";
+        if (!firstCommand.startsWith("backup")) {
+            interruptExport(repeatedCommand + option);
+        }
+        interruptExport(firstCommand + option);
+
+        addReply(409, "{'error': 'the copy has begun'}");
+        assertThat(execute((repeatedCommand + option).split(" "))).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains(isAccepted ? "the copy has begun" : "is not empty");
+    }
+
+    /** Fails the first request that follows the creation of the directory. */
+    private void interruptExport(String command) {
+        if (command.startsWith("backup")) {
+            addReply(200, "{'running': false, 'id': 'c1', 'time': '2027-01-01T10:00:00Z'}");
+            addReply(200, "{'deleted': false}");
+        }
+        addReply(200, "{'address': 'a@b'}");
+        addReply(409, "{'error': 'interrupted'}");
+        addReply(200, "{}");
+        assertThat(execute(command.split(" "))).isEqualTo(1);
+        assertThat(errorOutput.toString()).endsWith("interrupted\n");
+        replies.clear();
     }
 
     @Test
@@ -186,6 +228,22 @@ class CommandLineTest {
         addReply(200, "{'time': '2027-01-01T10:00:04Z', 'end': '2027-01-01T10:00:03Z'}");
         assertThat(execute("backup", "create", "--json")).isZero();
         assertThat(parseOutput().get("time").asText()).isEqualTo("2027-01-01T10:00:03Z");
+    }
+
+    @Test
+    void backupCreateWaitsForAnIntactLog() throws IOException {
+        addReply(200, "{'time': '2027-01-01T10:00:00Z', 'end': '2027-01-01T09:59:59Z'}");
+        for (String state : List.of("running", "damaged")) {
+            addReply(
+                    200,
+                    "{'time': '2027-01-01T10:00:09Z', 'end': '2027-01-01T10:00:08Z', 'log_verification': {'state': '"
+                            + state + "'}}");
+        }
+        addReply(
+                200,
+                "{'time': '2027-01-01T10:00:29Z', 'end': '2027-01-01T10:00:28Z', 'log_verification': {'state': 'intact'}}");
+        assertThat(execute("backup", "create", "--json")).isZero();
+        assertThat(parseOutput().get("time").asText()).isEqualTo("2027-01-01T10:00:28Z");
     }
 
     @Test

@@ -267,7 +267,7 @@ public final class Commands {
                 FeatureLevel level = Topologies.getFeatureLevel(state.getTopology());
                 // Each level has its own undo rules. Releases before 0.4.0 kept the replay, and their logs still apply.
                 if (level != previousLevel && level.isAtLeast(FeatureLevel.RELEASE_0_4)) {
-                    undos.invalidateReplay();
+                    UndoCommands.invalidateReplay(state);
                 }
             }
             case KIND_NOT_SET ->

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.mailrewind.client.proto.Failure;
 import org.mailrewind.client.proto.FailureCode;
+import org.mailrewind.coordinator.placement.Topologies;
 import org.mailrewind.coordinator.proto.AuditEntry;
 import org.mailrewind.coordinator.proto.Command;
 import org.mailrewind.coordinator.proto.CoordinatorResponse;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Connects {@link Commands} to a Raft group. The state is in memory, and a checkpoint is one file. */
 public final class CoordinatorStateMachine implements StateMachine<Command, CoordinatorResponse> {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorStateMachine.class);
-    private static final String CHECKPOINT_FILE = "coordinator-state.pb";
+    static final String CHECKPOINT_FILE = "coordinator-state.pb";
 
     /** Called on the apply thread; must not block. */
     public interface Listener {
@@ -81,6 +82,11 @@ public final class CoordinatorStateMachine implements StateMachine<Command, Coor
             if (operation.getCompletedMs() == 0 && (operation.hasPurge() || operation.hasDeleteMailbox())) {
                 operation.setCompletedMs(state.getTimeMs()).setError(Operations.STOPPED_BY_RESTORE);
             }
+        }
+        // The level rises without a log entry if an earlier release wrote the backup.
+        if (Topologies.getFeatureLevel(topology) != Topologies.getFeatureLevel(state.getTopology())) {
+            UndoCommands.invalidateReplay(moved);
+            UndoConflicts.recordOverlappingCommits(moved);
         }
         state = Commands.apply(moved.build(), audit).state();
     }

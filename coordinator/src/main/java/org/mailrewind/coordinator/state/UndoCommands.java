@@ -230,10 +230,10 @@ final class UndoCommands {
     }
 
     /** Makes the open undo need another replay, unless its commit has begun. */
-    void invalidateReplay() {
+    static void invalidateReplay(CoordinatorState.Builder state) {
         States.listChangeableUndos(state).stream()
                 .filter(undo -> UndoTransitions.isRevisable(undo.getState()))
-                .forEach(undo -> store(undo.toBuilder().clearReplaySequence()));
+                .forEach(undo -> store(state, undo.toBuilder().clearReplaySequence()));
     }
 
     /** A filter that an operator sets after the repair ends the range of the repair's filter, and stays active. */
@@ -570,6 +570,10 @@ final class UndoCommands {
     }
 
     private void store(Undo.Builder undo) {
+        store(state, undo);
+    }
+
+    private static void store(CoordinatorState.Builder state, Undo.Builder undo) {
         int index = state.getUndosCount() - 1;
         while (state.getUndos(index).getId() != undo.getId()) {
             index--;

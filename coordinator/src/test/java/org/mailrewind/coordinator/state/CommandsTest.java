@@ -11,6 +11,9 @@ import static org.mailrewind.coordinator.proto.UndoAction.UNDO_ACTION_VERIFY;
 import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_COMMIT;
 import static org.mailrewind.coordinator.proto.UndoGoal.UNDO_GOAL_MANUAL;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.mailrewind.client.proto.CatchUpStatus;
@@ -485,6 +489,35 @@ class CommandsTest extends CommandsFixture {
         endAllSteps();
         submit(createCommit(0));
 
+        assertThat(getStateName()).isEqualTo("committing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RELEASE_0_4, false", "RELEASE_0_5, true"})
+    void restoredReplayStaysValidOnlyAtItsFeatureLevel(FeatureLevel level, boolean isValid, @TempDir Path checkpoint)
+            throws IOException {
+        Topology.Builder topology = state.getTopology().toBuilder();
+        state = state.toBuilder()
+                .setTopology(topology.setFeatureLevel(level.getNumber()))
+                .build();
+        submit(createOpening(UndoGoal.UNDO_GOAL_REPLAY, START, FILTER_REPAIR));
+        endAllSteps();
+        Files.write(checkpoint.resolve(CoordinatorStateMachine.CHECKPOINT_FILE), state.toByteArray());
+        CoordinatorStateMachine machine = CoordinatorStateMachine.createStopped();
+        machine.installCheckpoint(checkpoint);
+
+        machine.moveToCluster(
+                topology.setFeatureLevel(FeatureLevel.RELEASE_0_5.getNumber()).build(),
+                Origin.newBuilder().setTimeMs(state.getTimeMs()).build(),
+                "from a backup");
+        state = machine.getState();
+
+        if (!isValid) {
+            assertThat(getRefusal(createCommit(0))).contains("run `undo replay`");
+            submit(createChange(UNDO_ACTION_REPLAY));
+            endAllSteps();
+        }
+        submit(createCommit(0));
         assertThat(getStateName()).isEqualTo("committing");
     }
 
