@@ -31,12 +31,12 @@ end
 
 local load_callbacks = {}
 
--- Runs `callback` once the values above are set. rspamd does not order its own callbacks.
+-- Runs `callback(event_base, worker)` once the values above are set. rspamd does not order its own callbacks.
 function configuration.add_on_load(callback)
   table.insert(load_callbacks, callback)
 end
 
-rspamd_config:add_on_load(function(config)
+rspamd_config:add_on_load(function(config, event_base, worker)
   configuration.write_milter_fields = config:get_symbol_callback('MILTER_HEADERS')
   for _, section in ipairs({ 'actions', 'metric', 'options' }) do
     if ((config:get_all_opt(section) or {}).grow_factor or 1) ~= 1 then
@@ -51,7 +51,7 @@ rspamd_config:add_on_load(function(config)
     end
   end
   for _, callback in ipairs(load_callbacks) do
-    callback()
+    callback(event_base, worker)
   end
 end)
 

@@ -102,7 +102,8 @@ local function finish_recording(task)
     changed_field_names = changed_names,
     symbols = { symbol_format.format_symbols(task, recording) },
     retained_field_names = retained_names,
-    rules_digest = { recording.rules_digest },
+    -- At the end of the scan, because the worker can load a changed map during it.
+    rules_digest = { rules.compute_digest() },
   })
   local compressed = tostring(rspamd_util.gzip_compress(record))
   if #record > MAX_RECORD_BYTES or #compressed > MAX_COMPRESSED_BYTES then
@@ -186,7 +187,7 @@ local function start_recording(task)
     local symbols = {}
     task:cache_set(RECORDING_CACHE_KEY, {
       request_headers = list_request_headers(task), is_removed_by_name = {}, is_retained_by_name = {},
-      symbols = symbols, rules_digest = rules.compute_digest(),
+      symbols = symbols,
     })
     symbol_format.record_symbols(task, symbols)
   end

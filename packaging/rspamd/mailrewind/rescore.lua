@@ -22,7 +22,7 @@ local function start_rescore(task)
   for _, name in ipairs(configuration.check_names) do
     task:disable_symbol(name)
   end
-  local batch = { weights_by_name = {} }
+  local batch, rules_digest = { weights_by_name = {} }, rules.compute_digest()
   local request = protobuf.decode_message(tostring(task:get_content()):match('\r\n\r\n(.*)'))
   for index, bytes in ipairs(request[1]) do
     local record = protobuf.decode_message(bytes)
@@ -32,7 +32,7 @@ local function start_rescore(task)
       late_symbols = late_symbols,
     }
     task:add_named_result(email.result_name, return_nil)
-    email.is_scorable = (record[protobuf.RECORD_FIELDS.rules_digest] or {})[1] == rules.compute_digest()
+    email.is_scorable = (record[protobuf.RECORD_FIELDS.rules_digest] or {})[1] == rules_digest
         and symbol_format.insert_symbols(task, email.result_name, early_symbols, batch.weights_by_name)
     batch[index] = email
   end

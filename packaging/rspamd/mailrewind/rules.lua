@@ -8,8 +8,13 @@ local configuration = require 'mailrewind.configuration'
 local sources = require 'mailrewind.sources'
 
 local DIGEST_BYTES = 8
-local CACHE_SECONDS = 1
+local POLL_INTERVAL_SECONDS = 1
+local MTIME_RESOLUTION_SECONDS = 2
 local MAP_NAME_LENGTH = 40
+
+-- A worker checks a map at least every two `map_watch_interval`s, or every 6 s if that is longer.
+local DEFAULT_WATCH_INTERVAL_SECONDS = 300
+local MAP_LOAD_MARGIN_SECONDS = 10
 
 -- The maps of the stock configuration change daily, so with them nearly no email could be rescored.
 local PUBLIC_MAP_DOMAINS = { 'openphish.com', 'phishtank.com', 'rspamd.com' }
@@ -54,7 +59,9 @@ local files_by_path = {}
 -- Returns the empty string for a missing file, and if `select_bytes`, which gets the file's content, returns nil.
 local function hash_file(path, select_bytes)
   local _, status = rspamd_util.stat(path)
-  local version = status and status.mtime .. ' ' .. status.size or ''
+  -- A second write can leave the mtime unchanged, so a recent file is read again later.
+  local is_recent = status and rspamd_util.get_time() - status.mtime < MTIME_RESOLUTION_SECONDS
+  local version = status and status.mtime .. ' ' .. status.size .. ' ' .. tostring(is_recent) or ''
   if not files_by_path[path] or files_by_path[path].version ~= version then
     local file = io.open(path, 'rb')
     local bytes = file and (select_bytes or tostring)(file:read('*a') or '')
@@ -66,6 +73,18 @@ local function hash_file(path, select_bytes)
   return files_by_path[path].hash
 end
 
+-- Returns a value that no other scan has, so that a rescore scans the email.
+local function create_unique_hash()
+  return rspamd_util.random_hex(2 * DIGEST_BYTES)
+end
+
+-- rspamd does not list the maps that it queries in Redis, in a CDB file or over HTTP for each email.
+local function is_external_map_setting(line)
+  return line:find('/map[/%d]*=redis[+%a]*://') or line:find('=cdb://') or line:find('/type=cdb$')
+      or line:find('/external=true$')
+end
+
+-- Returns nil if the rules use a map whose content is unknown.
 local function hash_loaded_rules()
   local lines = { rspamd_version('main') }
   for path in pairs(sources.collect_rule_files()) do
@@ -79,7 +98,25 @@ local function hash_loaded_rules()
       append_settings(lines, name, name, section, SCORE_SECTIONS[name])
     end
   end
+  for _, line in ipairs(lines) do
+    if is_external_map_setting(line) then
+      return nil
+    end
+  end
   return hash_lines(lines)
+end
+
+local max_map_load_seconds, map_cache_directory
+local map_files_by_path = {}
+
+-- rspamd 3.4 does not report that a worker has loaded a changed file, so the result is unique until it must have.
+local function hash_map_file(path, select_bytes)
+  local hash, now = hash_file(path, select_bytes), rspamd_util.get_time()
+  local previous = map_files_by_path[path]
+  if not previous or previous.hash ~= hash then
+    map_files_by_path[path] = { hash = hash, load_deadline = previous and now + max_map_load_seconds or 0 }
+  end
+  return now < map_files_by_path[path].load_deadline and create_unique_hash() or hash
 end
 
 -- rspamd's copy of a downloaded map begins with a magic string and the little-endian offset of the map's bytes.
@@ -90,10 +127,9 @@ end
 
 -- Without a readable copy the result is random, so that every email is scanned.
 local function hash_downloaded_map(uri)
-  local directory = (rspamd_config:get_all_opt('options') or {}).maps_cache_dir or rspamd_paths.DBDIR
   local name = rspamd_hash.create(uri):hex():sub(1, MAP_NAME_LENGTH)
-  local hash = hash_file(directory .. '/' .. name .. '.map', remove_cache_header)
-  return hash ~= '' and hash or rspamd_util.random_hex(2 * DIGEST_BYTES)
+  local hash = hash_map_file(map_cache_directory .. '/' .. name .. '.map', remove_cache_header)
+  return hash ~= '' and hash or create_unique_hash()
 end
 
 local function is_public_map(uri)
@@ -111,7 +147,7 @@ local function describe_map(map)
   for _, uri in ipairs({ map:get_uri() }) do
     local path = uri:match('file://(/.*)') or uri:match('^/.*')
     if path then
-      parts[#parts + 1] = path .. '=' .. hash_file(path)
+      parts[#parts + 1] = path .. '=' .. hash_map_file(path)
     elseif is_public_map(uri) then
       has_public_source = true
     elseif uri:find('https?://') then
@@ -121,21 +157,30 @@ local function describe_map(map)
   return table.concat(parts, ' ') .. (has_public_source and '' or ' ' .. map:get_data_digest())
 end
 
-local loaded_rules_hash, digest, digest_time
-
-configuration.add_on_load(function()
-  loaded_rules_hash = hash_loaded_rules()
-end)
+local loaded_rules_hash
 
 local function compute_digest()
-  if not digest or math.abs(rspamd_util.get_time() - digest_time) >= CACHE_SECONDS then
-    local lines = { loaded_rules_hash }
-    for _, map in ipairs(rspamd_config:get_maps()) do
-      lines[#lines + 1] = describe_map(map)
-    end
-    digest, digest_time = hash_lines(lines):sub(1, DIGEST_BYTES), rspamd_util.get_time()
+  local lines = { loaded_rules_hash or create_unique_hash() }
+  for _, map in ipairs(rspamd_config:get_maps()) do
+    lines[#lines + 1] = describe_map(map)
   end
-  return digest
+  return hash_lines(lines):sub(1, DIGEST_BYTES)
 end
+
+configuration.add_on_load(function(event_base, worker)
+  local options = rspamd_config:get_all_opt('options') or {}
+  local watch_interval_seconds = tonumber(options.map_watch_interval) or DEFAULT_WATCH_INTERVAL_SECONDS
+  max_map_load_seconds = 2 * watch_interval_seconds + MAP_LOAD_MARGIN_SECONDS
+  map_cache_directory = options.maps_cache_dir or rspamd_paths.DBDIR
+  loaded_rules_hash = hash_loaded_rules()
+  if worker and worker:is_scanner() then
+    compute_digest()
+    -- A map can change, be loaded and change back between two scans.
+    rspamd_config:add_periodic(event_base, POLL_INTERVAL_SECONDS, function()
+      compute_digest()
+      return true
+    end)
+  end
+end)
 
 return { compute_digest = compute_digest }

@@ -23,7 +23,8 @@ from mail_relay import Relay
 SPAM_SUBJECTS = [f"lottery_prize{index}" for index in range(200)]
 RECEIPT_SUBJECT = "lottery_receipt"
 MAP_PORT_OFFSET = AUXILIARY_PORT_OFFSET + 5
-MAP_LOAD_SECONDS = 8
+# The download, and the 12 s after it in which the module's digest matches no other.
+MAP_LOAD_SECONDS = 25
 
 
 class MapHandler(http.server.SimpleHTTPRequestHandler):
@@ -41,7 +42,8 @@ def configure_rule(cluster: Cluster, options: argparse.Namespace, is_corrected: 
     cluster.write_file("subjects.map", "".join(lines))
     return settings + (f'multimap {{ LOTTERY {{ type = "header"; header = "Subject"; symbols = ["LOTTERY"];\n'
                        f'map = "http://{HOST}:{options.base_port + MAP_PORT_OFFSET}/subjects.map"; }} }}\n'
-                       'modules { path = "$PLUGINSDIR/multimap.lua"; }')
+                       'modules { path = "$PLUGINSDIR/multimap.lua"; }\n'
+                       'options { map_watch_interval = 1s; maps_cache_dir = "$DBDIR"; hs_cache_dir = "$DBDIR"; }')
 
 
 def find_violation(options: argparse.Namespace) -> str | None:
@@ -57,6 +59,8 @@ def find_violation(options: argparse.Namespace) -> str | None:
             rewind_point = cluster.create_snapshot("start")
             time.sleep(MAP_LOAD_SECONDS)
             deliver_emails(cluster, relay, [*SPAM_SUBJECTS, RECEIPT_SUBJECT])
+            if not cluster.run_undo(rewind_point, "--rescore")["rescan"]["rescored"]:
+                raise RuntimeError("no email was rescored although the map is unchanged")
             relay.stop_rspamd()
             for path in (relay.directory / "rspamd").glob("*.map"):
                 path.unlink()  # Without its cached copy, rspamd downloads the map at once.

@@ -363,6 +363,28 @@ class RelayGuideIT {
     }
 
     @Test
+    void rescoreScansAnEmailWhoseMapValuesAreUnknown() throws Exception {
+        String user = CLUSTER.createMailbox();
+        Path file = Files.writeString(directory.resolve("subjects.map"), "Prize LISTED:1\n");
+        String settings = """
+                modules { path = "$PLUGINSDIR/multimap.lua"; }
+                multimap { LISTED { type = "header"; header = "Subject"; symbols = ["LISTED"]; map = "%s"; } }
+                """;
+        restartRspamd(0.5, RspamdInstance.KEY, settings.formatted(file));
+        sendEmail(List.of(user), Emails.build(user, "Before the change"));
+        Files.writeString(file, "Prize LISTED:0.5\n");
+        sendEmail(List.of(user), Emails.build(user, "Perhaps before the reload"));
+        restartRspamd(0.5, RspamdInstance.KEY, settings.formatted(file));
+        sendEmail(List.of(user), Emails.build(user, "After the restart"));
+        String[] command = {"undo", "run", "--to", point, "--mailbox", user, "--rescore", "--yes"};
+        assertThat(CLUSTER.run(command).at("/rescan/rescored").asInt()).isEqualTo(1);
+
+        restartRspamd(0.5, RspamdInstance.KEY, settings.formatted("redis://subjects"));
+        sendEmail(List.of(user), Emails.build(user, "With a map in Redis"));
+        assertThat(CLUSTER.run(command).at("/rescan/rescored").asInt()).isZero();
+    }
+
+    @Test
     void rescoreScansAnEmailWhoseScoreARuleHasRead() throws Exception {
         String user = CLUSTER.createMailbox();
         String settings = """
